@@ -9,7 +9,8 @@ import (
 )
 
 // walLinkSuffix names a hard link to the WAL of a single copy. After a crash, any program that closes the database copies
-// the WAL's frames and deletes it. The link then shows which pages without a valid checksum are another program's commits.
+// the WAL's frames and deletes it. The link then shows which pages without a valid checksum are another program's commits,
+// and whether damage has made that program omit commits.
 const walLinkSuffix = "-wal-link"
 
 // linkWAL precedes the sync of the directory.
@@ -28,6 +29,14 @@ func (f fileSet) unlinkDeletedWAL() error {
 		return err
 	}
 	return f.removeFiles(walLinkSuffix)
+}
+
+// chooseLatestWAL returns the suffix of the file with the latest frames of the single copy that has header.
+func chooseLatestWAL(header *pagefile.Header, walBytes int64) string {
+	if walBytes <= 0 && !header.IsSealed() && !header.IsInRollbackMode() {
+		return walLinkSuffix
+	}
+	return walSuffix
 }
 
 // adoptCheckpointedPages applies the link to file, the database of f.

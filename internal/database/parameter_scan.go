@@ -52,7 +52,7 @@ func extractPlaceholders(query string, timeTexts map[int]timeText) (string, []pl
 func (s statement) getColumnNames() []string {
 	names := s.GetColumnNames()
 	for index, name := range names {
-		if !strings.Contains(name, "?") {
+		if !strings.Contains(name, "?") || !s.isExpressionText(name) {
 			continue
 		}
 		var text strings.Builder
@@ -66,6 +66,17 @@ func (s statement) getColumnNames() []string {
 		names[index] = text.String() + name[copiedBytes:]
 	}
 	return names
+}
+
+// isExpressionText reports whether the statement contains name as an expression, and not as a quoted identifier.
+func (s statement) isExpressionText(name string) (isFound bool) {
+	for start, token := range scanTokens(s.text) {
+		if strings.IndexByte("\"'`[", token[0]) >= 0 && len(token) == len(name)+2 && strings.HasPrefix(token[1:], name) {
+			return false
+		}
+		isFound = isFound || strings.HasPrefix(s.text[start:], name)
+	}
+	return isFound
 }
 
 // scanTokens yields the offset and the text of each token of query that is neither white space nor a comment.

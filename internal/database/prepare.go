@@ -74,7 +74,10 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	if err := errors.Join(f.repairWAL(conn), f.adoptCheckpointedPages(file)); err != nil {
 		return err
 	}
-	err = f.useFile(walSuffix, func(wal base.File) error { return pagefile.CheckWAL(wal) })
+	err = f.useFile(chooseLatestWAL(header, walBytes), func(wal base.File) error { return pagefile.CheckWAL(wal) })
+	if err == nil && walBytes <= 0 {
+		err = f.removeFiles(walLinkSuffix) // It may belong to a database that this one has replaced.
+	}
 	if base.GetCode(err) == base.CodeCorrupt {
 		return base.Errorf(base.CodeCorrupt, "%w, and synced commits follow it: restore a backup, "+
 			"or run `callkernel adopt` to keep the earlier commits", err)
@@ -205,7 +208,10 @@ func Adopt(path string, environment base.Environment) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(files.runWithoutLayer(files.adoptContent), lock.Close()); err != nil {
+	if err = files.runWithoutLayer(files.adoptContent); err == nil {
+		err = files.removeFiles(walLinkSuffix)
+	}
+	if err := errors.Join(err, lock.Close()); err != nil {
 		return describeOpenError(files.path, err)
 	}
 	return nil

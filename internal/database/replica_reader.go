@@ -69,7 +69,7 @@ func (r *Reader) checkSnapshot(ctx context.Context, source *connection) (expecte
 		return expected, err
 	case label.Position == Position{}:
 		expected.Pages, err = r.files.loadPageChecksums(file)
-		return expected, err
+		return expected, errors.Join(err, r.checkSingleCopyWAL(source, &header))
 	case label.IsClean:
 		if !hasForeignWrite && source.CountWALFrames() == 0 {
 			expected.States = pagefile.NewChecksumPair(label.Position.Checksum, label.Position.Checksum)
@@ -80,6 +80,21 @@ func (r *Reader) checkSnapshot(ctx context.Context, source *connection) (expecte
 		return pagefile.ExpectedCopy{States: published}, err
 	}
 	return expected, r.checkFollowerSnapshot(source, label)
+}
+
+// checkSingleCopyWAL fails if the snapshot on source ends at a damaged frame.
+func (r *Reader) checkSingleCopyWAL(source *connection, header *pagefile.Header) error {
+	walBytes, err := r.files.getFileSize(walSuffix)
+	if err != nil {
+		return err
+	}
+	err = r.files.useFile(chooseLatestWAL(header, walBytes), func(wal base.File) error {
+		return pagefile.CheckIndexedWAL(wal, source.CountWALFrames())
+	})
+	if base.GetCode(err) == base.CodeCorrupt {
+		return base.Errorf(base.CodeCorrupt, "%w, so the copy would lack commits: start the instance, which repairs that or names the next step", err)
+	}
+	return err
 }
 
 // checkFollowerSnapshot fails if the file mixes several states, as it can from a crash or a snapshot until the replica has caught up.

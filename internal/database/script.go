@@ -28,6 +28,8 @@ var dropPattern = regexp.MustCompile(`(?i)\bdrop\b`)
 type statement struct {
 	*sqlite.Statement
 	parameters []parameter
+	// text is the SQL after extractPlaceholders.
+	text string
 	// control is nil unless the text is transaction control, for which Statement does nothing.
 	control *transactionControl
 }
@@ -95,7 +97,7 @@ func (s *script) prepareNext() error {
 		prepared.Close()
 		return base.Errorf(base.CodeInvalidArgument, "the query has a parameter of an unsupported form")
 	}
-	s.tail = tail
+	prepared.text, s.tail = s.tail[:len(s.tail)-len(tail)], tail
 	if blankPattern.MatchString(tail) {
 		s.tail = ""
 	}

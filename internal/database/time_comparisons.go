@@ -1,5 +1,7 @@
 package database
 
+import "slices"
+
 // One time has several stored texts: that of an argument, and those of CURRENT_TIMESTAMP, CURRENT_DATE and the date functions. A time
 // argument that bounds a range is bound as the least or the greatest of them. The statement keeps its operators, and so its query plan
 // (journal/bug-c19-timestamp-comparison.md).
@@ -17,8 +19,8 @@ var equalityOperators = []string{"=", "==", "IS", "<>", "!="}
 
 // timeComparison has a time argument as one operand.
 type timeComparison struct {
-	// column is the unqualified name of the other operand, or empty if that is no column.
-	column string
+	// column is the other operand, or zero if that is no column.
+	column columnName
 	// text is storedText for an equality, since no text equals all others.
 	text timeText
 }
@@ -26,18 +28,18 @@ type timeComparison struct {
 // chooseTimeTexts returns the text for each parameter of query that bounds a range with a time, by its offset.
 func chooseTimeTexts(query string, args []any) map[int]timeText {
 	tokens := newTokenList(query)
-	comparisons, equalityColumns := map[int]timeComparison{}, map[string]bool{}
+	comparisons, equalityColumns := map[int]timeComparison{}, []columnName{}
 	for _, index := range tokens.findTimeParameters(args) {
 		comparison, isFound := tokens.findTimeComparison(tokens.extendOperand(tokenSpan{index, index}))
 		if isFound && comparison.text == storedText {
-			equalityColumns[comparison.column] = true
+			equalityColumns = append(equalityColumns, comparison.column)
 		} else if isFound {
 			comparisons[tokens[index].offset] = comparison
 		}
 	}
 	texts := map[int]timeText{}
 	for offset, comparison := range comparisons {
-		if !equalityColumns[comparison.column] { // "x < ?1 OR x = ?1" would omit the rows that have a shorter text.
+		if !slices.ContainsFunc(equalityColumns, comparison.column.mayEqual) { // "x < ?1 OR x = ?1" would omit the rows that have a shorter text.
 			texts[offset] = comparison.text
 		}
 	}

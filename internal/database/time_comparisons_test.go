@@ -112,6 +112,27 @@ func TestResultColumnIsNamedByItsOriginalText(t *testing.T) {
 	}))
 }
 
+func TestIdentifierThatResemblesAParameterKeepsItsName(t *testing.T) {
+	db := openTestDB(t, Options{})
+	commitStatement(t, db, `CREATE TABLE answers ("paid?1")`)
+	require.NoError(t, db.RunFunction(func(tx *Tx) error {
+		rows, err := tx.QueryContext(t.Context(), `SELECT *, :id AS "ok?1", 0 AS "?1" FROM answers`, sql.Named("id", 1))
+		require.NoError(t, err)
+		defer rows.Close()
+		actual, err := rows.Columns()
+		assert.Equal(t, []string{"paid?1", "ok?1", "?1"}, actual)
+		return errors.Join(err, rows.Err())
+	}))
+}
+
+func TestTimeEqualityOnAnotherTableLeavesRangeRight(t *testing.T) {
+	db, _ := createTimeTables(t)
+	const query = "SELECT count(DISTINCT log.id) FROM texts AS log JOIN texts AS other WHERE log.at >= ?1"
+	expected := scanValue[int](t, db, query, testMidnight)
+	assert.Equal(t, expected, scanValue[int](t, db, query+" AND other.at = ?1", testMidnight))
+	assert.Equal(t, expected, scanValue[int](t, db, query+` AND ?1 = "other".at`, testMidnight))
+}
+
 func TestAssignmentOfATimeIsNoEquality(t *testing.T) {
 	db, _ := createTimeTables(t)
 	require.NoError(t, runStatement(db, "UPDATE texts SET at = ?1, until = ?1 WHERE at >= ?1 AND until >= ?1", testMidnight))

@@ -105,14 +105,25 @@ func (l tokenList) findCaseLimit(index, step int) int {
 	return index
 }
 
-// getColumnName returns the last part, in lower case, of the qualified name that extends from index in the direction step, which is 1 or -1.
-// It returns "" for any other operand.
-func (l tokenList) getColumnName(index, step int) string {
+// columnName is in lower case. Its table is empty if the name has no qualifier.
+type columnName struct{ table, name string }
+
+// mayEqual reports whether both names can denote one column.
+func (c columnName) mayEqual(other columnName) bool {
+	return c.name == other.name && (c.table == other.table || c.table == "" || other.table == "")
+}
+
+// getColumnName returns the qualified name that extends from index in the direction step, which is 1 or -1. It is zero for any other operand.
+func (l tokenList) getColumnName(index, step int) (column columnName) {
 	for step > 0 && l.isAnyOf(index+1, ".") {
 		index += 2
 	}
 	if !l.isName(index) || l.isAnyOf(index+1, "(") {
-		return ""
+		return column
 	}
-	return strings.ToLower(strings.Trim(l[index].text, "\"`[]"))
+	getName := func(index int) string { return strings.ToLower(strings.Trim(l[index].text, "\"`[]")) }
+	if column.name = getName(index); l.isAnyOf(index-1, ".") && l.isName(index-2) {
+		column.table = getName(index - 2)
+	}
+	return column
 }

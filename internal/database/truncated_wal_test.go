@@ -21,6 +21,9 @@ func TestEmptiedWALStopsWriter(t *testing.T) {
 	require.ErrorContains(t, db.Commit(), "was emptied")
 	requireCode(t, base.CodeSyncFailed, db.Exec(insertItem, int64(4)))
 	require.NoError(t, db.Close())
+	_, err := Open(Options{Path: path})
+	requireCode(t, base.CodeCorrupt, err)
+	require.NoError(t, Adopt(path, base.Environment{}))
 	require.Equal(t, []int64{1}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
 }
 

@@ -108,8 +108,11 @@ func buildSyncMarker(salt []byte, frameCount int) (marker frameHeader) {
 func CheckWAL(wal io.ReaderAt) error {
 	reader := bufio.NewReaderSize(io.NewSectionReader(wal, 0, math.MaxInt64), windowBytes)
 	var header walHeader
-	if _, err := io.ReadFull(reader, header[:]); err != nil || header == (walHeader{}) {
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return ignoreEOF(err)
+	}
+	if header == (walHeader{}) {
+		return checkHeaderlessWAL(reader)
 	}
 	pageBytes := int(binary.BigEndian.Uint32(header[walPageSizeOffset:]))
 	if (walSum{}).extend(header.getByteOrder(), header[:walHeaderBytes-walSumBytes]) != header.getSum() || !isPageSize(pageBytes) {
@@ -135,6 +138,20 @@ func CheckWAL(wal io.ReaderAt) error {
 		// A torn header can combine the commit field of the previous content with the checksum of the new frame.
 		previousSum = current.getSum()
 		followsCommit = current.getCommittedPageCount() != 0 && (isValid || !canHeaderTear(getFrameOffset(index, pageBytes)))
+	}
+}
+
+// checkHeaderlessWAL fails unless content is all zeros, since the header is synced before any frame is written.
+func checkHeaderlessWAL(content io.Reader) error {
+	chunk := make([]byte, windowBytes)
+	for {
+		length, err := content.Read(chunk)
+		if !bytes.Equal(chunk[:length], zeroWindow[:length]) {
+			return newWALError(0)
+		}
+		if err != nil {
+			return ignoreEOF(err)
+		}
 	}
 }
 

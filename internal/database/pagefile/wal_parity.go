@@ -25,24 +25,62 @@ func (w *walWriter) writeParity() (err error) {
 	return writeAt(w.File, w.parityRecord, w.getParityOffset())
 }
 
+// walEnd identifies the end of the commits that SQLite's recovery keeps. It is zero without a usable header.
+type walEnd struct {
+	header                walHeader
+	pageBytes, frameCount int
+}
+
+func findWALEnd(wal io.ReaderAt) (end walEnd, _ error) {
+	reader := bufio.NewReaderSize(io.NewSectionReader(wal, 0, math.MaxInt64), windowBytes)
+	_, err := io.ReadFull(reader, end.header[:])
+	if end.pageBytes = int(binary.BigEndian.Uint32(end.header[walPageSizeOffset:])); err != nil || !isPageSize(end.pageBytes) {
+		return walEnd{}, ignoreEOF(err)
+	}
+	end.frameCount, err = countCommittedFrames(reader, &end.header, end.pageBytes)
+	return end, err
+}
+
+func (e *walEnd) findRepair(wal io.ReaderAt) (*parity.Repair, error) {
+	if e.pageBytes == 0 {
+		return nil, nil
+	}
+	return parity.FindRepair(wal, getFrameOffset(e.frameCount, e.pageBytes), binary.BigEndian.Uint64(e.header[walSaltOffset:]))
+}
+
 // RepairWAL restores a damaged block of the last commit, without a sync.
 func RepairWAL(wal base.File) (isRepaired bool, _ error) {
-	var header walHeader
-	reader := bufio.NewReaderSize(io.NewSectionReader(wal, 0, math.MaxInt64), windowBytes)
-	_, err := io.ReadFull(reader, header[:])
-	pageBytes := int(binary.BigEndian.Uint32(header[walPageSizeOffset:]))
-	if err != nil || !isPageSize(pageBytes) {
-		return false, ignoreEOF(err)
-	}
-	frameCount, err := countCommittedFrames(reader, &header, pageBytes)
+	end, err := findWALEnd(wal)
 	if err != nil {
 		return false, err
 	}
-	repair, err := parity.FindRepair(wal, getFrameOffset(frameCount, pageBytes), binary.BigEndian.Uint64(header[walSaltOffset:]))
+	repair, err := end.findRepair(wal)
 	if repair == nil || err != nil {
 		return false, err
 	}
 	return true, writeAt(wal, repair.Data, repair.Offset)
+}
+
+// CheckIndexedWAL fails with CodeCorrupt if damage has kept commits out of a WAL index that has indexedCount frames. The WAL
+// may be in use. A running writer has indexed all its commits.
+func CheckIndexedWAL(wal io.ReaderAt, indexedCount int) error {
+	end, err := findWALEnd(wal)
+	if err != nil || end.frameCount < indexedCount {
+		return err
+	}
+	repair, err := end.findRepair(wal)
+	if repair != nil {
+		err = newWALError(end.frameCount + 1)
+	} else if err == nil {
+		err = CheckWAL(wal)
+	}
+	if err == nil {
+		return nil
+	}
+	if laterEnd, endErr := findWALEnd(wal); endErr != nil || laterEnd != end { // A writer has changed what was being read.
+		return endErr
+	}
+	return err
 }
 
 // countCommittedFrames returns the number of frames that SQLite's recovery keeps.

@@ -1,0 +1,83 @@
+package database
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// commitNamedItems commits the items "item-1" to "item-3" one by one, and returns the path of their open database.
+func commitNamedItems(t *testing.T) string {
+	t.Helper()
+	path := newTestPath(t)
+	db := openTestDB(t, Options{Path: path})
+	for id := range int64(3) {
+		commitStatement(t, db, "INSERT INTO items VALUES (?1, 'item-' || ?1)", id+1)
+	}
+	return path
+}
+
+func editWAL(t *testing.T, path string, edit func(content []byte)) {
+	t.Helper()
+	content, err := os.ReadFile(path + walSuffix)
+	require.NoError(t, err)
+	edit(content)
+	require.NoError(t, os.WriteFile(path+walSuffix, content, base.FileMode))
+}
+
+func flipWALBit(t *testing.T, path, text string) {
+	t.Helper()
+	editWAL(t, path, func(content []byte) { content[bytes.Index(content, []byte(text))] ^= 1 })
+}
+
+func TestZeroedWALHeaderIsCorrupt(t *testing.T) {
+	path := copyAsAfterKill(t, commitNamedItems(t))
+	editWAL(t, path, func(content []byte) { clear(content[:512]) })
+	_, err := Open(Options{Path: path})
+	requireCode(t, base.CodeCorrupt, err)
+}
+
+func TestReaderDoesNotHideWALDamage(t *testing.T) {
+	sourcePath := commitNamedItems(t)
+	for name, tested := range map[string]struct {
+		resolve  func(path string) error
+		expected []int64
+	}{
+		"adopt": {func(path string) error { return Adopt(path, base.Environment{}) }, []int64{1}},
+		"restore": {func(path string) error {
+			require.NoError(t, os.Remove(path))
+			return openTestReader(t, sourcePath).Backup(t.Context(), path)
+		}, []int64{1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := copyWithWALLink(t, sourcePath)
+			flipWALBit(t, path, "item-2")
+			runOtherProgram(t, path, selectItems)
+			_, err := Open(Options{Path: path})
+			requireCode(t, base.CodeCorrupt, err)
+			require.NoError(t, tested.resolve(path))
+			require.Equal(t, tested.expected, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
+		})
+	}
+}
+
+func TestBackupDoesNotOmitCommitsAfterWALDamage(t *testing.T) {
+	sourcePath := commitNamedItems(t)
+	for _, text := range []string{"item-2", "item-3"} {
+		for _, hasReader := range []bool{false, true} {
+			path := copyWithWALLink(t, sourcePath)
+			if flipWALBit(t, path, text); hasReader {
+				runOtherProgram(t, path, selectItems)
+			}
+			requireCode(t, base.CodeCorrupt, openTestReader(t, path).Backup(t.Context(), newTestPath(t)))
+		}
+	}
+	flipWALBit(t, sourcePath, "item-1") // The running writer's index has the later frames, which supersede this one.
+	backupPath := newTestPath(t)
+	require.NoError(t, openTestReader(t, sourcePath).Backup(t.Context(), backupPath))
+	require.Equal(t, []int64{1, 2, 3}, readItems(t, openTestReader(t, backupPath)))
+}

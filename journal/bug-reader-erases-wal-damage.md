@@ -1,0 +1,8 @@
+# A reader erased the evidence of a damaged WAL
+
+- **Found by:** the model tester `operator`.
+- **Symptom:** After a crash and a flipped bit in the WAL, a `SELECT` by `sqlite3` made a single copy start without 40 confirmed rows.
+- **Cause:** The reader checkpointed the frames before the damage, and deleted the WAL.
+- **Fix:** Without a WAL, `Open` checks [its hard link](bug-reader-after-crash-before-commit-fails-open.md), and fails with `corrupt`. Parity is not applied there, since the file may have been
+  written meanwhile. So damage to the last commit goes unnoticed if a power loss has also removed the marker after it.
+- **Tests:** `TestReaderDoesNotHideWALDamage`, seen failing without the fix, and `testdata/bugs/operator/reader-erases-wal-damage`.
