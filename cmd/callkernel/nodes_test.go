@@ -251,3 +251,18 @@ func TestProblemOfNodeDecidesExitCodeOfStatus(t *testing.T) {
 		return hasCopies(3)(instance) && len(instance.Result.Problems) == 0
 	})
 }
+
+func TestStatusNamesFenceOfSingleCopy(t *testing.T) {
+	t.Parallel()
+	d := &nodeDeployment{}
+	d.startNodes(t.Context(), t, fmt.Sprintf("instances: [{name: payments-0, service: payments, address: %q, admin_address: %q}]",
+		kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t)), make([]string, 1))
+	d.waitForOutput("1 healthy", "status")
+	config := d.nodes[0].Config()
+	restored := config
+	restored.DataDirectory = t.TempDir()
+	d.runCLI(0, "backup", "--database", config.DataDirectory+"/payments-0.db", restored.DataDirectory+"/payments-0.db")
+	d.stopAtOnce(0)
+	d.startNode(0, restored)
+	assert.Contains(t, d.waitForOutput("fenced", "status"), "callkernel recover payments-0")
+}

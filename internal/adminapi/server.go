@@ -171,13 +171,25 @@ func newNotServedError(instance string) error {
 	return base.Errorf(CodeUnreachable, "this admin address does not serve instance %q", instance)
 }
 
+// explainNotServed returns why instance runs nowhere if the server's own node knows that, as it does for a single copy that is fenced.
+func (s Server) explainNotServed(ctx context.Context, instance string) error {
+	if deployment := s.GetDeployment(); deployment.IsOneNode {
+		for _, waiting := range listWaitingInstances(Status{Nodes: new(Monitor).ListNodes(ctx, deployment.Services...)}) {
+			if waiting.Instance == instance {
+				return waiting.Error
+			}
+		}
+	}
+	return newNotServedError(instance)
+}
+
 func (s Server) selectTarget(request *http.Request) (Target, error) {
 	name, fleet := request.URL.Query().Get("instance"), s.GetDeployment().Instances
 	switch target, isServed := fleet.GetTarget(name); {
 	case isServed:
 		return target, nil
 	case name != "":
-		return target, newNotServedError(name)
+		return target, s.explainNotServed(request.Context(), name)
 	case len(fleet) != 1:
 		return target, base.Errorf(base.CodeInvalidArgument, `this admin address serves %d instances; name one in the parameter "instance"`, len(fleet))
 	}
