@@ -63,3 +63,27 @@ func TestCallOfRemovedInstanceIsUnknownAtNodeThatSubmittedIt(t *testing.T) {
 		return errors.Is(err, callkernel.ErrUnknownCall)
 	})
 }
+
+func TestDrainAbandonsExpiredKeyWithItsFailedCall(t *testing.T) {
+	t.Parallel()
+	s := newRemovalService(t)
+	s.configs[0].Retention, s.configs[0].IdempotencyKeyRetention = time.Second, time.Second
+	s.configs[0].Setup = func(_ context.Context, k *callkernel.Kernel) error {
+		recordEntry.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) {
+			return 0, callkernel.Permanent(errors.New("declined"))
+		})
+		return nil
+	}
+	s.assignMovedKey(s.directory, 0)
+	s.startNodes(0, 1, 2)
+	s.waitUntil("the owner has a key", func() bool { return s.submitWithShortTimeout(0, movedKey) == nil })
+	s.waitUntil("the call has failed", func() bool {
+		for _, err := range s.nodes[0].ListKernels()[0].FindCalls(s.ctx, callkernel.CallFilter{Redrivable: true}) {
+			return err == nil
+		}
+		return false
+	})
+	k := s.nodes[0].ListKernels()[0]
+	s.waitUntil("the drain names the failed call", func() bool { return errors.Is(k.Drain(s.ctx), base.ErrFailedCalls) })
+	require.NoError(t, k.DrainAndAbandonFailedCalls(s.ctx))
+}

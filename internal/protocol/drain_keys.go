@@ -5,8 +5,16 @@ import "github.com/gulmarfreight/callkernel/internal/base"
 // CheckKeysExpired returns an error if the removal of the instance would let the next owner of a shard repeat a submitted call.
 func (m *Machine) CheckKeysExpired() error {
 	hasMovableShards := !m.hasFixedShards() && (m.directory.HasListedShards(m.self.Service) || m.isOnlyInstance() || !m.meta.Keys.Released.IsEmpty())
-	if hasMovableShards && m.storage.HasKeysThrough(m.lastID) {
+	if hasMovableShards && m.storage.HasKeysExcept(m.isRetainedOnlyAsFailure) {
 		return base.Errorf(base.CodeDraining, "%w (IdempotencyKeyRetention is %v)", base.ErrStoredKeys, m.limits.IdempotencyKeyRetention)
 	}
 	return nil
+}
+
+// isRetainedOnlyAsFailure reports whether only FailureRetention keeps the call id, and with it its keys. The drain refuses such a
+// call separately, unless the operator abandons it.
+func (m *Machine) isRetainedOnlyAsFailure(id base.CallID) bool {
+	stored, err := m.ReadCall(&Draft{}, id)
+	expiresAt := stored.FinishedAt.Add(max(m.limits.IdempotencyKeyRetention, m.limits.Retention))
+	return err == nil && stored.State == base.StateFailed && expiresAt <= m.now.Wall
 }

@@ -55,6 +55,8 @@ type Storage interface {
 	SaveKey(key string, record KeyRecord, now base.WallTime)
 	// HasKeysThrough returns false only if no key is left of those that were saved while id was the highest record id.
 	HasKeysThrough(id base.RecordID) bool
+	// HasKeysExcept reports whether a key is stored, apart from those whose retention was extended for a call that isExcluded accepts.
+	HasKeysExcept(isExcluded func(base.CallID) bool) bool
 
 	// SaveDiscardedIDs records that the ids from first to last belong to calls that were rolled back.
 	SaveDiscardedIDs(first, last base.RecordID)

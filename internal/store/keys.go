@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -51,6 +52,18 @@ func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
 func (s *Store) HasKeysThrough(id base.RecordID) bool {
 	return s.queryInt(`SELECT NOT (coalesce((SELECT call <= ?1 FROM callkernel_key_log ORDER BY id LIMIT 1), 0)
 		OR EXISTS (SELECT 1 FROM callkernel_keys WHERE call <= ?1))`, int64(id)) == 0 // A failed query returns 0.
+}
+
+// HasKeysExcept implements record.Storage.
+func (s *Store) HasKeysExcept(isExcluded func(base.CallID) bool) bool {
+	if s.queryInt(`SELECT NOT EXISTS (SELECT 1 FROM callkernel_key_log)`) == 0 { // A failed query returns 0.
+		return true
+	}
+	var ids []base.CallID
+	s.query(`SELECT epoch, call FROM callkernel_keys`, func(row database.Row) {
+		ids = append(ids, base.CallID{Epoch: base.Epoch(row.Int(0)), Counter: base.RecordID(row.Int(1))})
+	})
+	return s.Err() != nil || slices.ContainsFunc(ids, func(id base.CallID) bool { return !isExcluded(id) })
 }
 
 // SaveKey implements record.Storage.
