@@ -3,12 +3,15 @@ package callkernel_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -157,4 +160,28 @@ func TestDeferredHookEndsUnderSubmittersExecutable(t *testing.T) {
 	upgradeNode((follower + 1) % 3)
 	upgradeNode(leader)
 	s.waitUntil("the call is closed", func() bool { return countDeferredHooks() == 0 })
+}
+
+func TestDrainNamesAndAbandonsDeferredHook(t *testing.T) {
+	s := newForwardingService(t, 1)
+	for index := range s.environments { // The drain waits for the ack of the instance's call to itself.
+		s.environments[index].AdjustLimits = func(limits *base.Limits) { limits.AckDelay = 100 * time.Millisecond }
+	}
+	s.startNodes(allNodes)
+	_, follower := s.waitForLeader()
+	s.waitForLatestFormat()
+	require.NoError(t, s.nodes[follower].ShutdownForRestart(s.ctx))
+	s.environments[follower].Build = 2
+	s.startNodes([]int{follower})
+	s.chargeAmount(follower, "key", 1)
+	leader, _ := s.waitForLeader()
+	k := s.nodes[leader].ListKernels()[0]
+	require.NoError(t, k.AbandonDeferredHooks(s.ctx)) // It has no effect before the drain.
+	s.waitUntil("the drain names the hook", func() bool {
+		ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
+		defer cancel()
+		return strings.Contains(fmt.Sprint(k.ForceDrain(ctx)), "may have an OnResult hook")
+	})
+	require.NoError(t, k.AbandonDeferredHooks(s.ctx))
+	require.NoError(t, k.ForceDrain(s.ctx))
 }

@@ -81,6 +81,11 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	if request.Undo {
 		return adminapi.DrainResult{}, c.kernel.CancelDrain(ctx)
 	}
+	if request.AbandonDeferredHooks {
+		if err := c.kernel.AbandonDeferredHooks(ctx); err != nil {
+			return adminapi.DrainResult{}, err
+		}
+	}
 	waitCtx, cancel := context.WithTimeout(ctx, drainWait)
 	defer cancel()
 	drainOpenWork, drainAll := c.kernel.DrainAndAbandonFailedCalls, c.kernel.Drain

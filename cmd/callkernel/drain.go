@@ -36,6 +36,8 @@ It also deletes its idempotency keys, so the drain of an instance that can own s
 	command.Flags().BoolVar(&flags.request.Undo, "undo", false, "make the instances accept calls again")
 	command.Flags().BoolVar(&flags.request.AbandonFailed, "abandon-failed", false, "complete the drain although failed calls can be re-driven")
 	command.Flags().BoolVar(&flags.request.AbandonKeys, "abandon-keys", false, "drain although idempotency keys have not expired")
+	command.Flags().BoolVar(&flags.request.AbandonDeferredHooks, "abandon-deferred-hooks", false,
+		"do not wait for OnResult hooks that only the executable which submitted a call may have")
 	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "how long to wait for the drain to complete")
 	return command
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -70,4 +71,34 @@ func (m *Machine) examineDeferredHook(c *call) {
 	m.recordCallHooks(c)
 	m.updateTimerEntry(c)
 	m.scheduleTask(&c.task)
+}
+
+// findNextDeferredHook returns the first call of record.TimerIndex if it has a deferred hook.
+func (m *Machine) findNextDeferredHook() (stored record.CallRecord, isFound bool) {
+	entries := m.storage.ListEntries(record.TimerIndex, record.Entry{}, math.MaxInt64, 1)
+	if len(entries) == 0 {
+		return stored, false
+	}
+	if c := m.calls[entries[0].Call]; c != nil {
+		return c.CallRecord, c.HasDeferredHook()
+	}
+	stored, isFound = m.storage.LoadCall(entries[0].Call)
+	return stored, isFound && stored.HasDeferredHook()
+}
+
+// AbandonDeferredHooks lets this release decide the deferred hooks that a drain waits for.
+func (m *Machine) AbandonDeferredHooks() error {
+	if err := m.CheckAvailable(); err != nil || !m.meta.Draining {
+		return err
+	}
+	for stored, isFound := m.findNextDeferredHook(); isFound; stored, isFound = m.findNextDeferredHook() {
+		c := m.loadCall(stored.ID.Counter)
+		if c == nil { // The engine checks for a storage failure.
+			break
+		}
+		m.editCall(c)
+		c.SubmitterBuild = 0
+		m.examineDeferredHook(c)
+	}
+	return nil
 }

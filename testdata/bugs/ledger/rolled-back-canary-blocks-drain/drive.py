@@ -1,0 +1,29 @@
+import pathlib, signal
+
+from cluster import IS_CONTROL
+from listed_cluster import run_case
+
+
+def restart_node(cluster, node, release):
+    cluster.stop_node(node, signal.SIGTERM)
+    cluster.start_node(node, release)
+
+
+def execute_case(cluster):
+    """A canary takes requests before its first Setup, and is rolled back. With CONTROL=1, that node restarts with its former executable."""
+    canary_path = pathlib.Path("workflownode-2")
+    canary_path.write_bytes(pathlib.Path("workflownode-1").read_bytes() + b"release 2")
+    canary_path.chmod(0o700)
+    restart_node(cluster, "booking-1", 1 if IS_CONTROL else 2)
+    for call_id in [cluster.send_request("booking-1", "submit", booking=f"b{index}") for index in range(12)]:
+        cluster.require_state(call_id, "done")
+    cluster.wait_until_ready()
+    restart_node(cluster, "booking-1", 1)
+    cluster.wait_until_ready()
+    result = cluster.run_command("drain", "booking-3", "--abandon-keys", "--wait", "25s")
+    if "--abandon-deferred-hooks" in result.stdout:  # The drain cannot know that the canary has no hook.
+        result = cluster.run_command("drain", "booking-3", "--abandon-keys", "--abandon-deferred-hooks", "--wait", "25s")
+    return 0, result.returncode
+
+
+run_case(execute_case, {"booking-1": "0-340", "booking-2": "341-681", "booking-3": "682-1023"})
