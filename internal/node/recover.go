@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
@@ -132,7 +134,41 @@ func (n *Node) runRecovery(ctx context.Context, recovered *instance, recovery ba
 		return base.RecoveryReport{}, err
 	}
 	options.Recovery = &recovery
-	return engine.Recover(ctx, options)
+	if options.Leadership == nil {
+		return engine.Recover(ctx, options)
+	}
+	recoveryCtx, cancelRecovery := context.WithCancel(ctx)
+	defer cancelRecovery()
+	var hasLostMajority atomic.Bool
+	n.scheduler.Go(func() {
+		hasLostMajority.Store(n.waitForMajorityLoss(recoveryCtx, recovered.name, timeout))
+		cancelRecovery()
+	})
+	report, err := engine.Recover(recoveryCtx, options)
+	if err != nil && hasLostMajority.Load() {
+		err = base.Errorf(base.CodeMoved, "instance %s has had no majority for %v, so its recovery is incomplete. Start the other nodes and repeat it. "+
+			`If they are lost or exit as fenced, repeat it with --force (RecoverOptions.Force), or after "callkernel force" if this node keeps running`,
+			recovered.name, timeout)
+	}
+	return report, err
+}
+
+// waitForMajorityLoss returns true once instance has had no majority for timeout, or false if ctx ends first.
+func (n *Node) waitForMajorityLoss(ctx context.Context, instance string, timeout time.Duration) bool {
+	for n.waitUntil(ctx, &n.waiters, func() bool { return !n.statuses[instance].HasQuorum }) == nil {
+		if !n.waitForMajority(ctx, instance, timeout) {
+			return ctx.Err() == nil
+		}
+	}
+	return false
+}
+
+func (n *Node) waitForMajority(ctx context.Context, instance string, timeout time.Duration) (hasMajority bool) {
+	n.waitAtMost(ctx, timeout, func() bool {
+		hasMajority = n.statuses[instance].HasQuorum
+		return hasMajority
+	})
+	return hasMajority
 }
 
 func (i *instance) stopForRecovery() {

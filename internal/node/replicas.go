@@ -246,12 +246,7 @@ func (n *Node) findOtherRunner(instance string) string {
 
 // requireLeader waits up to recovery.Timeout for the instance to have a leader. With recovery.Force, it then forces it to continue here.
 func (n *Node) requireLeader(ctx context.Context, instance string, recovery base.RecoverOptions) error {
-	hasLeader := false
-	n.waitAtMost(ctx, recovery.Timeout, func() bool {
-		hasLeader = n.statuses[instance].HasQuorum
-		return hasLeader
-	})
-	if hasLeader || ctx.Err() != nil {
+	if n.waitForMajority(ctx, instance, recovery.Timeout) || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if !recovery.Force {
