@@ -130,7 +130,7 @@ func (e *Engine) loadMachine() (err error) {
 	var provedPosition *base.Position
 	identity.PrepareMeta = func(meta *record.Meta) error {
 		if e.isReplicated() {
-			isVouchedFor, fileIdentity = e.prepareMeta(meta, fileIdentity), groupIdentityPrefix+e.leadership.Lineage
+			isVouchedFor, fileIdentity = e.prepareMeta(meta, fileIdentity), record.GroupIdentityPrefix+e.leadership.Lineage
 		}
 		if meta.SchemaVersion > options.SchemaVersion && options.Recovery == nil {
 			return base.Errorf(base.CodeUnsupportedVersion, "%w, but this node has %d", schemaVersionError(meta.SchemaVersion), options.SchemaVersion)

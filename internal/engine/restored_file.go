@@ -68,7 +68,7 @@ func ClassifyFile(path, instance string, environment base.Environment) (_ FileKi
 		version.LastCommit, err = store.NewReader(db).ReadLastCommit()
 	}
 	switch err = errors.Join(err, db.Close()); {
-	case err != nil || !isFound || strings.HasPrefix(meta.FileIdentity, groupIdentityPrefix):
+	case err != nil || !isFound || strings.HasPrefix(meta.FileIdentity, record.GroupIdentityPrefix):
 		return ReplicaFile, version, err
 	case meta.Instance != instance:
 		return ReplicaFile, version, base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, instance)

@@ -14,9 +14,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
-// groupIdentityPrefix starts the file identity of a replicated database, which names its group instead of a file.
-const groupIdentityPrefix = "group:"
-
 // IsSingleCopy reports whether path holds instance as a database that has never been replicated and is no backup.
 // It returns CodeWrongDatabase for that of another instance.
 func IsSingleCopy(path, instance string, environment base.Environment) (bool, error) {
@@ -35,7 +32,8 @@ func IsSingleCopy(path, instance string, environment base.Environment) (bool, er
 	if err = errors.Join(err, db.Close()); err == nil && isFound && meta.Instance != instance {
 		err = base.Errorf(base.CodeWrongDatabase, "the database belongs to instance %s, not to %s", meta.Instance, instance)
 	}
-	return err == nil && isFound && !strings.HasPrefix(meta.FileIdentity, groupIdentityPrefix) && meta.FileIdentity != record.BackupFileIdentity, err
+	isReplica := strings.HasPrefix(meta.FileIdentity, record.GroupIdentityPrefix)
+	return err == nil && isFound && !isReplica && meta.FileIdentity != record.BackupFileIdentity, err
 }
 
 // schemaVersionError is the version of a database that Options.SchemaVersion does not reach.
@@ -59,7 +57,7 @@ func (e *Engine) Announce(ctx context.Context) error {
 // prepareMeta adapts the stored meta of a replicated database to a new leader. fileIdentity is that of the local file.
 // It reports whether the group vouches for the database.
 func (e *Engine) prepareMeta(meta *record.Meta, fileIdentity string) (isVouchedFor bool) {
-	groupIdentity := groupIdentityPrefix + e.leadership.Lineage
+	groupIdentity := record.GroupIdentityPrefix + e.leadership.Lineage
 	isVouchedFor = meta.FileIdentity == groupIdentity && !e.leadership.IsSoleVoter
 	if meta.FileIdentity == fileIdentity {
 		meta.FileIdentity = groupIdentity // A single copy has become a group.

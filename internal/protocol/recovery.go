@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -33,6 +34,8 @@ type recovery struct {
 	// knownIncarnations are those of this instance that peers have stored.
 	knownIncarnations []base.Incarnation
 	isCatchingUp      undo.Value[bool]
+	// isReplica says that the database was last trusted in a group, unlike a backup or a single copy.
+	isReplica bool
 	// timeoutTimer ends a phase in which no peer has made progress for Timeout.
 	timeoutTimer, scanTimer timer
 	findings                [findingCount]map[findingKey]base.RecoveryEntry
@@ -52,6 +55,7 @@ type peerScan struct {
 
 func (m *Machine) startRecovery(options base.RecoverOptions) {
 	m.recovery = &recovery{RecoverOptions: options, scans: map[string]*peerScan{}, reason: undo.NewValue(m.meta.GetUnfinishedRecovery())}
+	m.recovery.isReplica = strings.HasPrefix(m.meta.FileIdentity, record.GroupIdentityPrefix)
 	for _, name := range m.directory.ListNames() {
 		if name != m.self.Name {
 			m.recovery.scans[name] = &peerScan{peer: m.getPeer(name)}

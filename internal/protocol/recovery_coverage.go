@@ -137,7 +137,8 @@ func (s *peerScan) countDeletedCalls() (count uint64) {
 	return count
 }
 
-// noteCoverageRisks stores, with each call that the recovery leaves in doubt, whether a run of it can be missing from the peers' lists.
+// noteCoverageRisks stores, with each call that the recovery leaves in doubt, whether a run of it can be missing from the peers' lists,
+// or can be in them under another id.
 func (m *Machine) noteCoverageRisks() {
 	risks := map[string]record.Risk{}
 	for _, period := range m.listUnaccountedPeriods() {
@@ -150,10 +151,33 @@ func (m *Machine) noteCoverageRisks() {
 			risks[listed.Service] = record.RiskOfUnlistedRun
 		}
 	}
+	divergentMethods := m.findDivergentMethods()
 	for _, c := range listByKey(m.calls) {
-		hasNoEvidence := c.Risk == record.NoRisk || c.Risk == record.RiskOfUnlistedRun
+		risk, hasNoEvidence := risks[c.Method.Service], c.Risk == record.NoRisk || c.Risk == record.RiskOfUnlistedRun
+		// The repetition of a finished recovery has new evidence only for the calls whose callee that one did not reach.
+		isUndecided := m.recovery.reason.Get() != "" || c.Risk == record.RiskOfUnlistedRun
+		if risk != record.RiskOfUnlistedRun && isUndecided && divergentMethods[c.Method.String()] {
+			risk = record.RiskOfDuplicate
+		}
 		if c.State == base.StateInDoubt && c.Inherited && !c.Method.IsTimer() && hasNoEvidence {
-			m.noteRisk(c, risks[c.Method.Service])
+			m.noteRisk(c, risk)
 		}
 	}
+}
+
+// findDivergentMethods returns the methods of the lost calls that may duplicate a call of this database. A backup is a prefix of the
+// lost history. A forced replica may instead end with a log entry that its group never committed, and a later leader, whose
+// epoch the replica lacks, may have run the same function again.
+func (m *Machine) findDivergentMethods() map[string]bool {
+	if !m.recovery.isReplica {
+		return nil
+	}
+	methods := map[string]bool{}
+	for _, lost := range sortFindings(m.recovery.findings[findingLostCall]) {
+		if !methods[lost.Method] {
+			hasEpoch, _ := m.containsPosition(base.Position{Epoch: lost.CallID.Epoch}) // The engine checks for a storage failure.
+			methods[lost.Method] = !hasEpoch
+		}
+	}
+	return methods
 }

@@ -8,6 +8,9 @@ import (
 // BackupFileIdentity is the Meta.FileIdentity of a backup, which no file has.
 const BackupFileIdentity = "backup"
 
+// GroupIdentityPrefix starts the Meta.FileIdentity of a replicated database, which names its group instead of a file.
+const GroupIdentityPrefix = "group:"
+
 // Meta is the durable state of the instance itself.
 type Meta struct {
 	Instance    string
