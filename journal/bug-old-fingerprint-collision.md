@@ -6,4 +6,6 @@
 - **Cause:** The old fingerprint of a pointer to a zero struct equals that of a nil pointer, and the request is gone.
 - **Fix:** None is possible; this is an argument, not an attempt. 0579392 stores the same fingerprint for both requests. The key's digest differs, but
   it also does for the same request after any compatible change of its type, which must match.
+- **Review:** The proof holds. The only other choice is `ErrCommitUnknown` for each resubmission of such a type whose digest differs. That would refuse
+  the true repetitions, which the key exists for, to catch a client that reuses a key for another request.
 - **Test:** `testdata/bugs/remaining/old-fingerprint-collision`, which is expected to fail.

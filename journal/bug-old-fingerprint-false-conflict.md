@@ -7,5 +7,7 @@
 - **Fix:** In part. The hash includes the removed field's content, which no longer exists, so no node can tell the same request from another. If the
   type declares a removal, the answer is now `ErrCommitUnknown`, which does not lead a client to a new key. Without that tag, nothing distinguishes
   the case from a real conflict.
+- **Review:** The proof holds: two first requests that differ only in the removed field leave unrelated hashes, so the new request matches neither, as with a
+  real conflict. The answer is already a refusal, and runs nothing twice.
 - **Test:** `TestSummaryWithoutFieldHashesIsNoConflictAfterADeclaredRemoval`. `testdata/bugs/remaining/old-fingerprint-false-conflict` requires the
   first call, and is expected to fail.

@@ -6,4 +6,6 @@
 - **Cause:** The old leader stores no token, so the repetition after the failover is a second cancel.
 - **Fix:** None is possible; this is an argument, not an attempt. The record is the same if the first attempt was lost and another client's cancel
   stopped the call, and `Stopped` would then be wrong. The old leader draws the token, and only its lost response has it.
+- **Review:** The proof holds. Waiting adds no evidence, since the token is lost with the old leader. An error in place of the answer would withhold `State`,
+  which is true, and the client's repetition would be a further cancel without `Stopped`.
 - **Test:** `testdata/bugs/remaining/old-leader-cancel-reports-not-stopped`, which is expected to fail.

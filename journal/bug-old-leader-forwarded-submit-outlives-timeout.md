@@ -7,4 +7,6 @@
 - **Fix:** Open; this is an argument, not an attempt. The submitter already subtracts the time until it sends. A delay after that is visible only to
   the old leader, which reads either a duration or a wall time, and reports no reading of its clock. A wall time would expire calls early whenever
   that clock is ahead. Waiting for an upgraded leader would stall every `Submit` with a timeout during a plain upgrade.
+- **Review:** No complete fix exists. The old leader commits and sends the call on its arrival, and a delayed frame equals a prompt one. Closing the
+  connection or cancelling at the timeout would only race with that frame. Waiting is possible, at the cost above, and was not chosen.
 - **Test:** `testdata/bugs/remaining/old-leader-forwarded-submit-outlives-timeout`, which is expected to fail.

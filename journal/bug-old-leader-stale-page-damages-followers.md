@@ -6,4 +6,5 @@
 - **Cause:** The old leader does not detect the page, and replicates a change that is based on it.
 - **Fix:** None is possible on the followers. The defect is in the 0579392 executable, which has confirmed a commit that lacks an earlier one. No file has both, so
   returning to `PATH-replaced` would drop a confirmed commit too. The followers keep that file for an operator.
+- **Review:** The argument holds. The upgraded followers already refuse, and give no wrong answer.
 - **Test:** `testdata/bugs/remaining/old-leader-stale-page-damages-followers`, which is expected to fail.

@@ -7,5 +7,7 @@
 - **Fix:** In part. A request with a schema, as `protocodec` writes it, comes from a release that labels its HTTP calls, so such a call is now the
   service's own. That needs an upgraded leader, and a request that is small enough to be stored inside its record. With a codec without a schema, the
   record equals that of an HTTP call of format 4. Hiding those would answer 404 to a client whose call stands, and lead it to a new key.
+- **Review:** The two records are equal, so no rule answers both rightly. Refusing both would close the access, and take their calls from the HTTP clients of
+  format 4. It was not chosen, since the access needs the call's id and a key prefix that the service chose itself.
 - **Test:** `TestUnlabelledCallWithASchemaBelongsToNoClient`, which fails without the change.
   `testdata/bugs/remaining/old-own-key-reachable-over-http` has a codec without a schema, and is expected to fail.

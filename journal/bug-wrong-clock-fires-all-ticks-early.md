@@ -6,4 +6,6 @@
 - **Fix:** None is possible on one machine; this is an argument, not an attempt. A step to a wrong time, the correction of a clock that was behind,
   and the end of a suspension all advance the wall clock without the monotonic one. The last two must fire each tick. A delay after a step would only
   hide errors that are shorter than it. For the same reason, a schedule that first starts under a clock in the past fires every tick since.
+- **Review:** The argument holds for one machine, which has no other clock. With replicas, a majority of the nodes' clocks could outvote one, which was
+  not attempted. Timers would need it as much as ticks, and G6 leaves the time of both to the clock.
 - **Test:** `testdata/bugs/replays/wrong-clock-fires-all-ticks-early`, which is expected to fail.
