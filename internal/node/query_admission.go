@@ -24,7 +24,7 @@ type queryAdmission struct {
 	runningCount, estimateBytes int
 	// waiters holds each *queryWaiter that is not admitted. It is empty while hasCapacity is true.
 	waiters list.List
-	// prefersNewest reverses the order from an interruption until waiters is empty. The oldest waiters would start too late to
+	// prefersNewest reverses the order from an interruption until the next response. The oldest waiters would start too late to
 	// finish, so no response would ever lower the estimate.
 	prefersNewest bool
 }
@@ -68,6 +68,7 @@ func (a *queryAdmission) acquireSlot(ctx context.Context, scheduler base.Schedul
 func (a *queryAdmission) recordResponse(byteCount int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.prefersNewest = false
 	a.estimateBytes = min(max(byteCount, a.estimateBytes-a.estimateBytes/8), maxResponseEstimateBytes)
 }
 
@@ -92,5 +93,4 @@ func (a *queryAdmission) releaseSlot() {
 		waiter.isAdmitted = true
 		waiter.signal.Notify()
 	}
-	a.prefersNewest = a.prefersNewest && a.waiters.Len() > 0
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheQueueIsEmpty(t *testing.T) {
+func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse(t *testing.T) {
 	admission, scheduler := newQueryAdmission(), base.NewSystemScheduler()
 	for range minRunningQueryCount {
 		require.NoError(t, admission.acquireSlot(t.Context(), scheduler))
@@ -37,5 +37,7 @@ func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheQueueIsEmpty(t *testing.
 	}
 	admission.recordInterruption()
 	require.Equal(t, []int{2, 1, 0}, listAdmissionOrder())
+	admission.recordInterruption()
+	admission.recordResponse(maxResponseEstimateBytes)
 	require.Equal(t, []int{0, 1, 2}, listAdmissionOrder())
 }

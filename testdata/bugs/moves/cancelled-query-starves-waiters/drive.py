@@ -1,0 +1,12 @@
+"""48 clients repeat a query with a response of 1 MiB, a handler of 0.5 s and a timeout of 5 s. One further client cancels one query."""
+from cluster import IS_CONTROL
+from listed_cluster import run_case
+
+
+def execute_case(cluster):
+    counts = cluster.send_request("booking-1", "load", http_timeout=40, cancel=int(not IS_CONTROL))
+    print(counts)
+    return 0, counts["failures"]
+
+
+run_case(execute_case, {"booking-1": "0-1021", "booking-2": "1022", "booking-3": "1023"})
