@@ -39,9 +39,18 @@ func chooseLatestWAL(header *pagefile.Header, walBytes int64) string {
 	return walSuffix
 }
 
-// adoptCheckpointedPages applies the link to file, the database of f.
-func (f fileSet) adoptCheckpointedPages(file base.File) error {
-	return f.useFile(walLinkSuffix, func(wal base.File) error { return pagefile.AdoptCheckpointedPages(file, wal) })
+// adoptCheckpointedPages applies the link to file, the database of f. It fails if the WAL was deleted without a checkpoint.
+func (f fileSet) adoptCheckpointedPages(file base.File, header *pagefile.Header, walBytes int64) error {
+	err := f.useFile(walLinkSuffix, func(wal base.File) error { return pagefile.AdoptCheckpointedPages(file, wal) })
+	if !errors.Is(err, pagefile.ErrMissingCommits) {
+		return err
+	}
+	hasForeignWrite, readErr := pagefile.HasForeignWrite(file, header)
+	if readErr != nil || hasForeignWrite || chooseLatestWAL(header, walBytes) != walLinkSuffix {
+		return readErr
+	}
+	return base.Errorf(base.CodeCorrupt, "%w: rename %q to %q, or delete it if you have replaced the database",
+		err, f.path+walLinkSuffix, f.path+walSuffix)
 }
 
 // adoptForeignFrames follows a commit. Another program's frames get their checksums only in the kernel's checkpoint. After

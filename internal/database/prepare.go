@@ -55,7 +55,7 @@ func (f fileSet) initializeFile(file base.File, header *pagefile.Header, walByte
 		return base.Errorf(base.CodeCorrupt, "the header of the database is lost, but %q holds commits", f.path+walSuffix)
 	}
 	// What is left beside an empty file belongs to a database that has been deleted.
-	if err := errors.Join(f.removeFiles(walSuffix, journalSuffix), f.syncDirectory()); err != nil {
+	if err := errors.Join(f.removeFiles(walSuffix, walLinkSuffix, journalSuffix), f.syncDirectory()); err != nil {
 		return err
 	}
 	return pagefile.WriteEmptyDatabase(file)
@@ -71,7 +71,7 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	if isReplica && !label.IsClean {
 		return errUnclosedReplica
 	}
-	if err := errors.Join(f.repairWAL(conn), f.adoptCheckpointedPages(file)); err != nil {
+	if err := errors.Join(f.repairWAL(conn), f.adoptCheckpointedPages(file, header, walBytes)); err != nil {
 		return err
 	}
 	err = f.useFile(chooseLatestWAL(header, walBytes), func(wal base.File) error { return pagefile.CheckWAL(wal) })
@@ -124,7 +124,7 @@ func (f fileSet) adoptContent(conn *connection) error {
 	if err := errors.Join(conn.exec("PRAGMA synchronous = EXTRA"), conn.configureMemory(readerCacheBytes)); err != nil {
 		return err
 	}
-	if err := errors.Join(f.removeFiles(checksumSuffix), f.rewriteWAL(conn)); err != nil {
+	if err := errors.Join(f.removeFiles(checksumSuffix, walLinkSuffix), f.rewriteWAL(conn)); err != nil {
 		return err
 	}
 	header, err := emptyWAL(conn)
@@ -208,9 +208,12 @@ func Adopt(path string, environment base.Environment) error {
 	if err != nil {
 		return err
 	}
-	if err = files.runWithoutLayer(files.adoptContent); err == nil {
-		err = files.removeFiles(walLinkSuffix)
-	}
+	err = files.runWithoutLayer(func(conn *connection) error {
+		if err := files.repairWAL(conn); err != nil {
+			return err
+		}
+		return files.adoptContent(conn)
+	})
 	if err := errors.Join(err, lock.Close()); err != nil {
 		return describeOpenError(files.path, err)
 	}

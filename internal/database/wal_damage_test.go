@@ -81,3 +81,19 @@ func TestBackupDoesNotOmitCommitsAfterWALDamage(t *testing.T) {
 	require.NoError(t, openTestReader(t, sourcePath).Backup(t.Context(), backupPath))
 	require.Equal(t, []int64{1, 2, 3}, readItems(t, openTestReader(t, backupPath)))
 }
+
+func TestWALThatWasDeletedAfterCrashIsReported(t *testing.T) {
+	path := copyWithWALLink(t, commitNamedItems(t))
+	require.NoError(t, os.Remove(path+walSuffix))
+	_, err := Open(Options{Path: path})
+	requireCode(t, base.CodeCorrupt, err)
+	require.NoError(t, os.Rename(path+walLinkSuffix, path+walSuffix))
+	require.Equal(t, []int64{1, 2, 3}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
+}
+
+func TestAdoptRepairsLastCommit(t *testing.T) {
+	path := copyAsAfterKill(t, commitNamedItems(t))
+	flipWALBit(t, path, "item-3")
+	require.NoError(t, Adopt(path, base.Environment{}))
+	require.Equal(t, []int64{1, 2, 3}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
+}

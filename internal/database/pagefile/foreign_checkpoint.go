@@ -3,7 +3,9 @@ package pagefile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"io"
 	"maps"
 	"math"
@@ -12,27 +14,37 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
+// ErrMissingCommits is the error of AdoptCheckpointedPages for a database that lacks commits of the WAL.
+var ErrMissingCommits = errors.New("the database lacks commits of its deleted WAL")
+
 // AdoptCheckpointedPages gives a checksum to each page that another program has both committed to wal and copied into
-// database. Only a page that equals its latest committed frame gets one, so a damaged page stays invalid.
+// database. Only a page that equals its latest committed frame gets one, so a damaged page stays invalid. It then fails with
+// ErrMissingCommits if another page with a frame is valid and differs from that, or is missing.
 func AdoptCheckpointedPages(database base.File, wal io.ReaderAt) error {
 	header, err := ReadHeader(database)
 	if err != nil {
 		return err
 	}
 	pageBytes, isChanged := header.GetPageBytes(), false
-	foreignFrames, framePage := findForeignFrames(wal, pageBytes), make([]byte, pageBytes)
+	frames, framePage := findLatestFrames(wal, pageBytes), make([]byte, pageBytes)
+	delete(frames, 1) // Its checksum would hide a write from HasForeignWrite.
 	size, err := database.Size()
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(foreignFrames, func(number uint32, _ int) bool { return int64(number)*int64(pageBytes) > size })
-	delete(foreignFrames, 1) // Its checksum would hide the write from HasForeignWrite.
-	for _, number := range slices.Sorted(maps.Keys(foreignFrames)) {
-		if err := readWithZeroFill(wal, framePage, getFrameOffset(foreignFrames[number], pageBytes)+frameHeaderBytes); err != nil {
+	var missingErr error
+	for _, number := range slices.Sorted(maps.Keys(frames)) {
+		if err := readWithZeroFill(wal, framePage, getFrameOffset(frames[number], pageBytes)+frameHeaderBytes); err != nil {
 			return err
 		}
-		if err := visitPages(repeatedReadFile{database}, pageBytes, number, number, func(_ uint32, page []byte) (bool, error) {
-			if !bytes.Equal(getContent(page), getContent(framePage)) {
+		if int64(number)*int64(pageBytes) > size {
+			missingErr = ErrMissingCommits
+		} else if err := visitPages(repeatedReadFile{database}, pageBytes, number, number, func(_ uint32, page []byte) (bool, error) {
+			isEqual := bytes.Equal(getContent(page), getContent(framePage))
+			if !isEqual && isPageValid(number, page) {
+				missingErr = ErrMissingCommits
+			}
+			if !isEqual || isPageValid(number, framePage) {
 				return false, nil
 			}
 			stampPage(number, page) // It is written even if it was valid, since an earlier attempt's sync may have failed.
@@ -42,33 +54,30 @@ func AdoptCheckpointedPages(database base.File, wal io.ReaderAt) error {
 			return err
 		}
 	}
-	if !isChanged {
-		return nil
+	if isChanged {
+		err = database.Sync()
 	}
-	return database.Sync()
+	return cmp.Or(err, missingErr)
 }
 
-// findForeignFrames returns, by page number, the index of each page's latest committed frame if that lacks a checksum. It
+// findLatestFrames returns, by page number, the index of the latest committed frame of each page that the database still has. It
 // stops at a frame that is invalid or unreadable.
-func findForeignFrames(wal io.ReaderAt, pageBytes int) map[uint32]int {
-	const stampedIndex = -1
+func findLatestFrames(wal io.ReaderAt, pageBytes int) map[uint32]int {
 	var header walHeader
 	reader := bufio.NewReaderSize(io.NewSectionReader(wal, 0, math.MaxInt64), windowBytes)
 	if _, err := io.ReadFull(reader, header[:]); err != nil || int(binary.BigEndian.Uint32(header[walPageSizeOffset:])) != pageBytes {
 		return nil
 	}
 	committed, uncommitted, frame := map[uint32]int{}, map[uint32]int{}, make([]byte, frameHeaderBytes+pageBytes)
-	current, previousSum := (*frameHeader)(frame), header.getSum()
+	current, previousSum, pageCount := (*frameHeader)(frame), header.getSum(), uint32(0)
 	for index := 0; ; index++ {
 		if _, err := io.ReadFull(reader, frame); err != nil || !header.isFrameValid(frame, previousSum) {
-			maps.DeleteFunc(committed, func(_ uint32, frameIndex int) bool { return frameIndex == stampedIndex })
+			maps.DeleteFunc(committed, func(number uint32, _ int) bool { return number > pageCount })
 			return committed
 		}
-		number := current.getPageNumber()
-		if uncommitted[number] = index; isPageValid(number, frame[frameHeaderBytes:]) {
-			uncommitted[number] = stampedIndex
-		}
+		uncommitted[current.getPageNumber()] = index
 		if previousSum = current.getSum(); current.getCommittedPageCount() != 0 {
+			pageCount = current.getCommittedPageCount()
 			maps.Copy(committed, uncommitted)
 			clear(uncommitted)
 		}
