@@ -12,6 +12,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/callkerneltest"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestRedriveThatExpiresBeforeItsHandlerCanBeRedriven(t *testing.T) {
@@ -94,4 +95,73 @@ func TestRedriveIsRefusedIfFailedCompensationOfAnotherInstanceHasExpired(t *test
 	_, err = reserve.WaitAt(s.ctx, s.nodes[0], s.redriveCall(id))
 	require.ErrorIs(t, err, callkernel.ErrRedriveRefused)
 	require.ErrorContains(t, err, releaseID.String())
+}
+
+func TestDoneCompensationsDoNotEvictFailedCall(t *testing.T) {
+	_, parent, callee := newPair(t)
+	parent.Config.FailureRetentionBytes, parent.Config.Retention = 32<<10, time.Millisecond
+	const refundCount = 1000
+	startNode(callee, handleRefund, handleLong(charge, func(context.Context, *callkernel.Run, int) error { return callkernel.Permanent(errDeclined) }))
+	startNode(parent, handleLong(book, func(context.Context, *callkernel.Run, int) error { return callkernel.Permanent(errDeclined) }),
+		func(k *callkernel.Kernel) {
+			book.OnAbort(k, func(context.Context, *callkernel.AbortedRun, int) (callkernel.TxFunc, error) {
+				return func(ctx context.Context, tx *callkernel.Tx) (err error) {
+					for index := 0; index < refundCount && err == nil; index++ {
+						_, err = refund.Call(ctx, tx, index, callkernel.WithIdempotencyKey(fmt.Sprint("refund-", index)))
+					}
+					return err
+				}, nil
+			})
+		})
+	failedID := parent.WaitForState(kerneltest.Call(parent, charge, 1), callkernel.StateFailed).CallID
+	kerneltest.Call(parent, book, 1)
+	kerneltest.WaitUntil(t, "all refunds are done", func() bool {
+		return len(listEffects(t, callee, "refund")) == refundCount &&
+			len(findCallIDs(t, parent, callkernel.CallFilter{States: []callkernel.State{callkernel.StatePending, callkernel.StateRunning}})) == 0
+	})
+	laterID := parent.WaitForState(kerneltest.Call(parent, refund, 1), callkernel.StateDone).CallID
+	kerneltest.WaitUntil(t, "a later call has expired", func() bool {
+		_, err := parent.Kernel.GetStatus(t.Context(), laterID)
+		return errors.Is(err, callkernel.ErrExpired)
+	})
+	require.Equal(t, callkernel.StateFailed, parent.GetStatus(failedID).State)
+}
+
+func TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention(t *testing.T) {
+	s, submittedKeys, decline := newForwardingService(t, 3), make(chan string, 16), declineOnce()
+	service := directory.Service{Name: "payments", Instances: 3}
+	for index := range s.configs {
+		s.configs[index].Retention, s.configs[index].IdempotencyKeyRetention = 100*time.Millisecond, 100*time.Millisecond
+	}
+	listKeys := func(owner string, isOwned bool) (keys []string) {
+		for index := 0; len(keys) < 2; index++ {
+			if key := fmt.Sprint("release-", index); (service.GetOwner(callkernel.GetShard(key)) == owner) == isOwned {
+				keys = append(keys, key)
+			}
+		}
+		return keys
+	}
+	s.startNodes(allNodes, func(k *callkernel.Kernel) {
+		reserve.Handle(k, func(context.Context, *callkernel.Run, int) (intCommit, error) { return nil, decline() })
+		release.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, nil })
+		reserve.OnAbort(k, func(ctx context.Context, _ *callkernel.AbortedRun, _ int) (callkernel.TxFunc, error) {
+			key := listKeys(k.Instance().Name, false)[0]
+			_, err := release.SubmitAndWait(ctx, s.nodes[0], key, 1)
+			submittedKeys <- key
+			return nil, err
+		})
+	})
+	s.waitForKernelCounts(3, 1, 1, 1)
+	s.waitForLatestFormat()
+	id, err := reserve.Submit(s.ctx, s.nodes[0], "key", 1)
+	require.NoError(t, err)
+	owner := service.GetOwner(callkernel.GetShard(receiveValue(t, submittedKeys)))
+	laterID, err := release.Submit(s.ctx, s.nodes[0], listKeys(owner, true)[1], 1)
+	require.NoError(t, err)
+	s.waitUntil("a later call of that instance has expired", func() bool {
+		_, err := s.nodes[0].GetStatus(s.ctx, laterID)
+		return errors.Is(err, callkernel.ErrExpired)
+	})
+	_, err = reserve.WaitAt(s.ctx, s.nodes[0], s.redriveCall(id))
+	require.NoError(t, err)
 }

@@ -22,6 +22,8 @@ type jobContext struct {
 	metadata map[string]string
 	// isCompensation says that the calls of the function are compensations.
 	isCompensation bool
+	// abortsFailedRun says that the function is the abort hook of a run that a re-drive can continue.
+	abortsFailedRun bool
 	// compensates is CallOptions.Compensates of the call of a hook.
 	compensates base.CallID
 	// mayRepeat becomes protocol.Draft.MayRepeat of every transaction with this context.
@@ -39,6 +41,7 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 		ctx.method, ctx.caller, ctx.attempt = run.Method, e.machine.GetPeerName(run.Channel), run.Attempt
 		ctx.deadline, ctx.metadata = run.Deadline, run.Metadata
 		ctx.isCompensation = run.IsCompensation || ctx.kind == protocol.AbortHook
+		ctx.abortsFailedRun = ctx.kind == protocol.AbortHook && (run.State == base.StateFailed || run.IsResumable)
 		ctx.mayRepeat, ctx.originShard = run.Inherited || protocol.IsResubmitted(run), run.GetOriginShard()
 	} else {
 		options := job.Call.GetOptions()
@@ -85,6 +88,12 @@ func MarkCompensation(ctx context.Context, request *protocol.CallRequest) {
 	} else if ok {
 		request.Compensates = job.compensates
 	}
+}
+
+// IsAwaitedByRedrive returns CallOptions.IsAwaitedByRedrive of a call that the function with ctx submits to the instance owner.
+func IsAwaitedByRedrive(ctx context.Context, owner string) bool {
+	job, ok := ctx.Value(jobContextKey{}).(*jobContext)
+	return ok && job.abortsFailedRun && job.instance != owner
 }
 
 // getDraftOrigin returns zero unless ctx belongs to a handler or hook of this instance.

@@ -42,6 +42,7 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsRes
 		return engine.Call{}, base.Errorf(base.CodeInvalidArgument,
 			`Submit needs "instances" or "shards" for service %q in the directory, so that a key keeps its owner when a node is added`, service.Name)
 	}
+	call.IsAwaitedByRedrive = engine.IsAwaitedByRedrive(ctx, owner)
 	awaitsResult = awaitsResult && (*n.leaders.Load())[owner].node != n.options.Self.Name
 	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
 	if err == nil {

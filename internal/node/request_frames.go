@@ -78,7 +78,7 @@ type response struct {
 // requestSuffix ends a request unless it is zero. A node that reads no record.DecisionFormat ignores it.
 type requestSuffix struct {
 	isCompensation, requiresResultHook bool
-	mayRepeat                          bool
+	mayRepeat, isAwaitedByRedrive      bool
 	compensates                        base.CallID
 	startTime                          processTime
 	cancelToken, submitterBuild        uint64
@@ -87,7 +87,7 @@ type requestSuffix struct {
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
-	c.Flags(&s.isCompensation, &s.requiresResultHook, &s.mayRepeat)
+	c.Flags(&s.isCompensation, &s.requiresResultHook, &s.mayRepeat, &s.isAwaitedByRedrive)
 	c.CallID(&s.compensates)
 	s.startTime.codeFields(c)
 	binenc.Uint(c, &s.cancelToken)
@@ -103,7 +103,7 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 
 func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
-		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.Compensates,
+		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.IsAwaitedByRedrive, r.call.Compensates,
 		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes), r.signalSender,
 	}
 }
@@ -111,7 +111,7 @@ func (r *request) getSuffix() requestSuffix {
 func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
 	r.startTime, r.cancelToken, r.call.SubmitterBuild, r.call.MayRepeat = s.startTime, s.cancelToken, s.submitterBuild, s.mayRepeat
-	r.signalSender = s.signalSender
+	r.signalSender, r.call.IsAwaitedByRedrive = s.signalSender, s.isAwaitedByRedrive
 	if s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
 	}

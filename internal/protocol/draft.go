@@ -130,6 +130,7 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 			Deadline: deadline, Parent: parent, Detached: request.Detached, IsCompensation: request.IsCompensation,
 			HasIdempotencyKey: request.IdempotencyKey != "", Compensates: request.Compensates,
 			RoutingKey: request.RoutingKey, IdempotencyKey: request.IdempotencyKey, Labels: request.Labels,
+			IsAwaitedByRedrive: request.IsAwaitedByRedrive && m.hasFormat(record.DecisionFormat),
 		}
 	}
 	if request.IdempotencyKey != "" && len(request.Fingerprints) > 0 && m.hasFormat(record.SummaryFormat) {

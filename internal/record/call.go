@@ -61,6 +61,9 @@ type CallOptions struct {
 	IsCompensation bool
 	// Compensates is the call whose OnCompensate or OnAbort hook made this one, or zero.
 	Compensates base.CallID
+	// IsAwaitedByRedrive marks a compensation that OnAbort of a failed run has submitted from another instance. A re-drive of that run
+	// looks it up by its id, also once it is done. It needs DecisionFormat.
+	IsAwaitedByRedrive bool
 	// RoutingKey, IdempotencyKey and Labels are in the search index. A re-drive has those of the failed call.
 	RoutingKey, IdempotencyKey string
 	Labels                     map[string]string

@@ -67,9 +67,9 @@ func (r *RunRecord) GetExternalKey() base.CallID {
 
 // IsNeededForRedrive reports whether the closed call is kept for Limits.FailureRetention: it has failed, it is a child of a
 // failed run, or it is a compensation that has not taken effect. So is a re-drive to which the resubmission of a key leads, and a
-// compensation that a hook of another instance may have submitted.
+// compensation that a re-drive at another instance looks up.
 func (c *CallRecord) IsNeededForRedrive() bool {
-	if c.Options != nil && c.Options.IdempotencyKey != "" && (!c.Options.Redrives.IsZero() || !c.Options.Compensates.IsZero()) {
+	if c.Options != nil && c.Options.IdempotencyKey != "" && (!c.Options.Redrives.IsZero() || c.Options.IsAwaitedByRedrive) {
 		return true
 	}
 	return c.IsFailure() && !c.Method.IsTimer() || c.ParentState == base.StateFailed || c.GetCompensationEntry().Call != 0
