@@ -119,7 +119,7 @@ func TestDoneCompensationsDoNotEvictFailedCall(t *testing.T) {
 		return len(listEffects(t, callee, "refund")) == refundCount &&
 			len(findCallIDs(t, parent, callkernel.CallFilter{States: []callkernel.State{callkernel.StatePending, callkernel.StateRunning}})) == 0
 	})
-	laterID := parent.WaitForState(kerneltest.Call(parent, refund, 1), callkernel.StateDone).CallID
+	laterID := kerneltest.Call(parent, refund, 1)
 	kerneltest.WaitUntil(t, "a later call has expired", func() bool {
 		_, err := parent.Kernel.GetStatus(t.Context(), laterID)
 		return errors.Is(err, callkernel.ErrExpired)

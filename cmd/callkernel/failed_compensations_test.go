@@ -129,3 +129,25 @@ func TestExpiredCompensationIsReportedAndRedriven(t *testing.T) {
 	d.runCLI(0, "redrive", "--method=payments.refund", "--yes")
 	d.waitForOutput("the effect of payments.deposit was undone", "calls", "show", id.String())
 }
+
+func TestTimelineOfRedriveShowsCompensatedChildAsRepeated(t *testing.T) {
+	t.Parallel()
+	d, isRepaired := newDeployment(t, "web-1", "booking-1", "payments-1"), new(atomic.Bool)
+	d.Nodes[1].Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		chargeMethod.OnCompensate(k, func(context.Context, *callkernel.Tx, callkernel.Result[string, string]) error { return nil })
+		shipMethod.Handle(k, func(ctx context.Context, run *callkernel.Run, _ string) (callkernel.CommitFunc[string], error) {
+			if _, err := chargeMethod.RunChild(ctx, run, "deposit", "ok"); err != nil || !isRepaired.Load() {
+				return nil, callkernel.Permanent(errors.New("the dock is closed"))
+			}
+			return nil, run.Sleep(ctx, "cool-off", time.Hour)
+		})
+	}
+	d.Start()
+	failedID := d.Nodes[0].WaitForState(kerneltest.Call(d.Nodes[0], shipMethod, ""), callkernel.StateFailed).CallID
+	isRepaired.Store(true)
+	d.runCLI(0, "redrive", failedID.String())
+	output := d.waitForOutput("cool-off", "calls", "show", d.Nodes[0].GetStatus(failedID).RedrivenAs.String())
+	require.Regexp(t, `deposit +repeated`, output)
+	require.NotContains(t, output, "the handler returned")
+}

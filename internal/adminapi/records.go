@@ -118,6 +118,7 @@ const (
 	StepDone        = "done"
 	StepFailed      = "failed"
 	StepInterrupted = "interrupted"
+	StepRepeated    = "repeated"
 )
 
 // Hook is a hook that has yet to commit.
