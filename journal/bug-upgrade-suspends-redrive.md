@@ -6,5 +6,5 @@
 - **Rejected:** Waiting for format 7 would stall re-drives that work. One `Build` for all inherited steps would hide a rename after the takeover. Timestamps depend on clocks.
 - **Fix:** A takeover ranks the steps that have no sequence. The rank is in `Step.Duration`, which 0579392 stores and ignores for a `Do` or a child.
 - **Cost:** None.
-- **Limit:** A takeover on a 0579392 node ranks nothing. If an upgraded node then reaches a repeated step before a saved one of the old executable, it can still suspend the run (from reading).
+- **Limit:** A [takeover on a 0579392 node](bug-old-takeover-suspends-redrive.md) ranks nothing.
 - **Test:** `TestTakeoverOfEarlierFormatOrdersStepsOfTwoExecutables` fails without the fix. `testdata/bugs/ledger/upgrade-suspends-redrive` is the case.

@@ -132,7 +132,10 @@ func (m *Machine) planTakeover(r *run) (*takeover, error) {
 			return nil, refuseRedrive("the callee of the child call %s has a release that keeps no steps of failed runs", child.ID)
 		}
 	}
-	return plan, m.checkCauseIsKnown(plan)
+	if err := m.checkCauseIsKnown(plan); err != nil {
+		return nil, err
+	}
+	return plan, m.checkErrorPath(plan)
 }
 
 // traceCompensations searches for an ordering key through which the compensations of the failed call id wait for its re-drive r.

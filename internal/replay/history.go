@@ -75,8 +75,16 @@ func (s *SavedStep) isComplete() bool {
 
 // NewHistory returns the history of an attempt in the process epoch of the executable build, which is 0 if it is unknown.
 func NewHistory(steps []record.Step, epoch base.Epoch, build uint64, host Host) *History {
-	h := &History{host: host}
+	h, builds := &History{host: host}, map[base.Epoch]uint64{}
+	for index := range steps {
+		if step := &steps[index]; step.Build != 0 {
+			builds[step.Epoch] = step.Build
+		}
+	}
 	for _, step := range steps {
+		if step.Kind == record.ErrorStep && step.Build == 0 { // A takeover by release 0579392 keeps only the Epoch of a step that it repeats.
+			step.Build = builds[step.Epoch]
+		}
 		saved := &SavedStep{Step: step, operation: step.GetOperation(), hasOtherBuild: step.Epoch != epoch && (build == 0 || step.Build != build)}
 		isWork := slices.Contains(workKinds, step.Kind)
 		if isWork {

@@ -18,6 +18,17 @@ func TestRenameIsSuspectedAmongStepsWithoutSequence(t *testing.T) {
 	require.ErrorContains(t, history.CheckNewEffect(renamed, nil), `may repeat the saved step "charge"`)
 }
 
+func TestRepeatedStepWithoutBuildGetsThatOfItsProcess(t *testing.T) {
+	hold := record.StepKey{Kind: record.ValueStep, Name: "hold"}
+	steps := []record.Step{
+		{StepKey: record.GetErrorKey(hold), Epoch: 1},
+		{StepKey: record.StepKey{Kind: record.ValueStep, Name: "charge"}, Epoch: 1, Build: 1},
+		{StepKey: record.StepKey{Kind: record.ValueStep, Name: "renamed-hold"}, Epoch: 2, Build: 2},
+	}
+	require.NoError(t, NewHistory(steps[:2], 3, 3, nil).CheckNewEffect(hold, nil))
+	require.ErrorContains(t, NewHistory(steps, 3, 3, nil).CheckNewEffect(hold, nil), `may repeat the saved step "renamed-hold"`)
+}
+
 func TestRetryKeepsEarlierErrorThatSignalFollowed(t *testing.T) {
 	history, operation := NewHistory(nil, 1, 1, new(recordingHost)), record.StepKey{Kind: record.ValueStep, Name: "charge"}
 	require.ErrorIs(t, history.FailOperation(operation, io.EOF), io.EOF)
