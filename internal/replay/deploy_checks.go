@@ -62,7 +62,7 @@ func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) b
 		// The two steps differ if one executable had both, or if key was last tried while saved existed. Only the latter shows that they
 		// are on one branch, and for two steps of an earlier format only a takeover records it.
 		wasTriedLater := tried != nil && tried.Sequence >= saved.Sequence
-		isDistinct := tried != nil && (tried.Build == saved.Build || wasTriedLater && (tried.Sequence != 0 || tried.IsRankedAfter(&saved.Step)))
+		isDistinct := tried != nil && (h.hasSameBuild(tried, saved) || wasTriedLater && (tried.Sequence != 0 || tried.IsRankedAfter(&saved.Step)))
 		switch {
 		case h.isDeclared(saved) || h.isOnErrorPath(saved):
 		case isDistinct && !saved.MustReplay, wasTriedLater && (isDistinct || !saved.hasOtherBuild), !mayReplace(saved):
@@ -75,6 +75,15 @@ func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) b
 		}
 	}
 	return nil
+}
+
+// hasSameBuild reports whether one executable saved both steps. Release 0579392 stores no Build in an ErrorStep such as tried,
+// so another step of its process supplies that.
+func (h *History) hasSameBuild(tried, saved *SavedStep) bool {
+	if tried.Build != 0 || saved.Build == 0 {
+		return tried.Build == saved.Build
+	}
+	return h.builds[tried.Epoch] == saved.Build
 }
 
 // describeOmission says why the handler has omitted a step with MustReplay.

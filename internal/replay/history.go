@@ -37,6 +37,8 @@ type History struct {
 	workCount int
 	// replayedThrough has, for each Step.Build, the highest Sequence among the visited steps that never failed.
 	replayedThrough map[uint64]uint64
+	// builds has the Step.Build of each process that has stored one in a step without a Sequence.
+	builds map[base.Epoch]uint64
 	// earlierChildren has the child steps of earlier processes, oldest first. Visited ones are removed lazily.
 	earlierChildren []*SavedStep
 	// lastErrorStep is the visited ErrorStep with the highest Sequence, or nil.
@@ -75,16 +77,8 @@ func (s *SavedStep) isComplete() bool {
 
 // NewHistory returns the history of an attempt in the process epoch of the executable build, which is 0 if it is unknown.
 func NewHistory(steps []record.Step, epoch base.Epoch, build uint64, host Host) *History {
-	h, builds := &History{host: host}, map[base.Epoch]uint64{}
-	for index := range steps {
-		if step := &steps[index]; step.Build != 0 {
-			builds[step.Epoch] = step.Build
-		}
-	}
+	h := &History{host: host}
 	for _, step := range steps {
-		if step.Kind == record.ErrorStep && step.Build == 0 { // A takeover by release 0579392 keeps only the Epoch of a step that it repeats.
-			step.Build = builds[step.Epoch]
-		}
 		saved := &SavedStep{Step: step, operation: step.GetOperation(), hasOtherBuild: step.Epoch != epoch && (build == 0 || step.Build != build)}
 		isWork := slices.Contains(workKinds, step.Kind)
 		if isWork {
@@ -94,6 +88,9 @@ func NewHistory(steps []record.Step, epoch base.Epoch, build uint64, host Host) 
 			h.unvisitedEffectCount.Add(1)
 		}
 		setEntry(&h.steps, step.StepKey, saved)
+		if step.Sequence == 0 && step.Build != 0 {
+			setEntry(&h.builds, step.Epoch, step.Build)
+		}
 		if (isWork || step.Kind == record.ErrorStep) && (saved.hasOtherBuild || step.MustReplay) {
 			h.unvisited = append(h.unvisited, saved)
 		}

@@ -29,6 +29,18 @@ func TestRepeatedStepWithoutBuildGetsThatOfItsProcess(t *testing.T) {
 	require.ErrorContains(t, NewHistory(steps, 3, 3, nil).CheckNewEffect(hold, nil), `may repeat the saved step "renamed-hold"`)
 }
 
+func TestStepsWithoutBuildStayDistinctBesideChildWithBuild(t *testing.T) {
+	hold, quote := record.StepKey{Kind: record.ValueStep, Name: "hold"}, record.StepKey{Kind: record.ChildStep, Name: "quote"}
+	history := NewHistory([]record.Step{
+		{StepKey: quote, Epoch: 1, Build: 1},
+		{StepKey: record.GetErrorKey(hold), Epoch: 1},
+		{StepKey: record.StepKey{Kind: record.ValueStep, Name: "charge"}, Epoch: 2},
+	}, 3, 3, nil)
+	_, _, err := history.VisitStep(quote)
+	require.NoError(t, err)
+	require.NoError(t, history.CheckNewEffect(hold, nil))
+}
+
 func TestRetryKeepsEarlierErrorThatSignalFollowed(t *testing.T) {
 	history, operation := NewHistory(nil, 1, 1, new(recordingHost)), record.StepKey{Kind: record.ValueStep, Name: "charge"}
 	require.ErrorIs(t, history.FailOperation(operation, io.EOF), io.EOF)
