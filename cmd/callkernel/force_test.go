@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,6 +15,8 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/store"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -97,4 +101,36 @@ func TestRecoverReportsWhatForcedReplicaLacked(t *testing.T) {
 	assert.Contains(t, lostEffects, lost)
 	d.waitForStatus(exitUnhealthy, hasCopies(1))
 	charge()
+}
+
+func TestBackupOfQuarantinedReplicaRecordsTheForce(t *testing.T) {
+	t.Parallel()
+	d := startListedNodes(t)
+	survivor := d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Leader)
+	config := d.nodes[survivor].Config()
+	isForcedBackup := func() bool {
+		path := filepath.Join(t.TempDir(), "backup.db")
+		replicaPath := filepath.Join(config.DataDirectory, config.Name+".db.replicas", "payments.0.db")
+		d.runCLI(0, "backup", "--allow-stale", "--database", replicaPath, path)
+		db, err := database.Open(database.Options{Path: path})
+		require.NoError(t, err)
+		meta, _, err := store.NewReader(db).ReadMeta()
+		require.NoError(t, errors.Join(err, db.Close()))
+		return meta.IsForcedBackup()
+	}
+	require.False(t, isForcedBackup())
+
+	content, err := os.ReadFile(d.getPath("directory.yaml"))
+	require.NoError(t, err)
+	content = fmt.Appendf(content, "- {name: web-1, service: web, address: %q}\n", kerneltest.ReserveAddress(t)) // It never confirms.
+	require.NoError(t, os.WriteFile(d.getPath("larger.yaml"), content, 0o600))
+	config.Directory, err = callkernel.LoadDirectory(d.getPath("larger.yaml"))
+	require.NoError(t, err)
+	for index := range d.nodes {
+		d.stopAtOnce(index)
+	}
+	d.startNode(survivor, config)
+	kerneltest.WaitUntil(t, "force is accepted", func() bool { return d.nodes[survivor].ForceInstance(t.Context(), "payments.0") == nil })
+	d.waitForOutput("quarantined", "status")
+	require.True(t, isForcedBackup())
 }

@@ -61,6 +61,8 @@ func (e *Engine) prepareMeta(meta *record.Meta, fileIdentity string) (isVouchedF
 	isVouchedFor = meta.FileIdentity == groupIdentity && !e.leadership.IsSoleVoter
 	if meta.FileIdentity == fileIdentity {
 		meta.FileIdentity = groupIdentity // A single copy has become a group.
+	} else if meta.FileIdentity != groupIdentity && strings.HasPrefix(meta.FileIdentity, record.GroupIdentityPrefix) {
+		meta.FileIdentity = record.ForcedFileIdentity
 	}
 	if meta.Running = meta.Running && !e.leadership.IsPredecessorAlive; meta.Running {
 		meta.CrashTakeovers++

@@ -34,7 +34,7 @@ type recovery struct {
 	// knownIncarnations are those of this instance that peers have stored.
 	knownIncarnations []base.Incarnation
 	isCatchingUp      undo.Value[bool]
-	// isReplica says that the database was last trusted in a group, unlike a backup or a single copy.
+	// isReplica says that the database was last trusted in a group, or is the backup of a forced replica.
 	isReplica bool
 	// timeoutTimer ends a phase in which no peer has made progress for Timeout.
 	timeoutTimer, scanTimer timer
@@ -55,7 +55,7 @@ type peerScan struct {
 
 func (m *Machine) startRecovery(options base.RecoverOptions) {
 	m.recovery = &recovery{RecoverOptions: options, scans: map[string]*peerScan{}, reason: undo.NewValue(m.meta.GetUnfinishedRecovery())}
-	m.recovery.isReplica = strings.HasPrefix(m.meta.FileIdentity, record.GroupIdentityPrefix)
+	m.recovery.isReplica = strings.HasPrefix(m.meta.FileIdentity, record.GroupIdentityPrefix) || m.meta.IsForcedBackup()
 	for _, name := range m.directory.ListNames() {
 		if name != m.self.Name {
 			m.recovery.scans[name] = &peerScan{peer: m.getPeer(name)}

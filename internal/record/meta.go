@@ -11,6 +11,9 @@ const BackupFileIdentity = "backup"
 // GroupIdentityPrefix starts the Meta.FileIdentity of a replicated database, which names its group instead of a file.
 const GroupIdentityPrefix = "group:"
 
+// ForcedFileIdentity is the Meta.FileIdentity of a replica from a forced continuation until it is confirmed or recovered. No group has it.
+const ForcedFileIdentity = GroupIdentityPrefix + "forced"
+
 // Meta is the durable state of the instance itself.
 type Meta struct {
 	Instance    string

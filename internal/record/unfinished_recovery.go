@@ -19,3 +19,9 @@ func (m *Meta) GetUnfinishedRecovery() string {
 
 // HasLostCommits reports whether the fence applies to the current incarnation, so that a recovery needs a new one.
 func (m *Meta) HasLostCommits() bool { return m.Fence != "" && m.GetUnfinishedRecovery() == "" }
+
+// ForcedBackupFence is the Meta.Fence of a backup of a database that has ForcedFileIdentity.
+const ForcedBackupFence = "it is a backup of a forced replica that had not been confirmed or recovered"
+
+// IsForcedBackup reports whether the database has ForcedBackupFence, also as the cause of an unfinished recovery.
+func (m *Meta) IsForcedBackup() bool { return strings.HasSuffix(m.Fence, ForcedBackupFence) }

@@ -203,6 +203,9 @@ func MarkAsCopy(writer database.Querier) error {
 		return base.Errorf(base.CodeFenced, "the database of instance %s is new and unconfirmed, so it may stand in for one that is not mounted",
 			meta.Instance)
 	}
+	if meta.FileIdentity == record.ForcedFileIdentity { // Its recovery must know that it may end with an uncommitted log entry.
+		meta.Fence = record.ForcedBackupFence
+	}
 	meta.FileIdentity = record.BackupFileIdentity
 	if meta.Running && meta.Fence == "" {
 		meta.Fence = "it is a backup of an instance that had not shut down"
