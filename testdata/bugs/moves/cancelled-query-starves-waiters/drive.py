@@ -1,4 +1,4 @@
-"""48 clients repeat a query with a response of 1 MiB, a handler of 0.5 s and a timeout of 5 s. One further client cancels one query."""
+"""96 clients repeat a query with a response of 1 MiB, a handler of 0.5 s and a timeout of 8 s. One further client cancels one query."""
 from cluster import IS_CONTROL
 from listed_cluster import run_case
 

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	clientCount     = 48
+	clientCount     = 96
 	responseBytes   = 1 << 20
 	handlerDuration = 500 * time.Millisecond
-	queryTimeout    = 5 * time.Second
+	queryTimeout    = 8 * time.Second
 	loadDuration    = 15 * time.Second
 )
 
