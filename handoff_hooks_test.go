@@ -2,6 +2,7 @@ package callkernel_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -122,5 +123,37 @@ func TestRedriveIsRefusedAfterReleaseOfShardThatItsHookWrites(t *testing.T) {
 		assignAllShards(t, oldOwner, newOwner)
 		waitForRelease(t, oldOwner)
 		require.ErrorContains(t, redriveCall(t, oldOwner, failed, callkernel.RedriveOptions{}).Err, "has released that shard")
+	})
+}
+
+func TestOldOwnerAcceptsEachCallThatCancelsTimerAndLeavesHook(t *testing.T) {
+	runWithEachRollout(t, func(t *testing.T, caller, oldOwner, newOwner *kerneltest.Node) {
+		const timerCount = 3
+		expiry := callkernel.NewTimer[int]("expiry")
+		oldOwner.Config.RejectionTimeout = 24 * time.Hour // No generation begins.
+		caller.Config.RejectionTimeout = 30 * time.Second
+		startNode(caller, handleLong(book, func(context.Context, *callkernel.Run, int) error { return nil }))
+		startNode(newOwner, handleRefund)
+		startNode(oldOwner, registerEmptyResultHook(book), func(k *callkernel.Kernel) {
+			charge.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
+				_, err := expiry.Set(ctx, tx, time.Hour, request, callkernel.WithUniqueKey(strconv.Itoa(request)))
+				return 2 * request, err
+			})
+			refund.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
+				if _, err := expiry.CancelByKey(ctx, tx, strconv.Itoa(request)); err != nil {
+					return 0, err
+				}
+				_, err := book.Call(ctx, tx, request)
+				return 2 * request, err
+			})
+		})
+		for index := range timerCount {
+			completeCall(t, caller, charge, index, findRoutingKey(5))
+		}
+		moveAllShards(t, oldOwner, newOwner)
+		for index := range timerCount {
+			completeCall(t, caller, refund, index, findRoutingKey(5))
+		}
+		waitForRelease(t, oldOwner)
 	})
 }

@@ -13,7 +13,7 @@
 | Accept only short handlers | A long sender deadlocks. A short handler starves the move too, now that its [hooks](bug-onresult-writes-to-former-owner.md) delay it |
 | Exclude the methods that have an open run | Two methods admit each other in turns |
 | Accept everything while a run from before the move waits | The runs accepted meanwhile deadlock |
-| Exclude a method once it has left a waiting run or a hook, and end the exclusions after a stall whose timeout doubles | Chosen (`handoff.SenderAdmission`) |
+| Exclude a method once it has left a waiting run or a hook, and end the exclusions after a stall whose timeout doubles | Chosen first, and [replaced by id bounds](bug-sender-with-hook-deadlocks-shard-move.md) |
 
 The rule applies while any record that delays a release waits for a signal or a callee, and to all shards that are still owned. It therefore also fixes
 [remote children](bug-remote-signal-child-deadlocks-shard-move.md) and [senders of the same method](bug-same-method-sender-deadlocks-shard-move.md).
@@ -22,4 +22,4 @@ The rule applies while any record that delays a release waits for a signal or a 
 and the move takes a multiple of that wait. It cannot end while each new run needs a later call of its own method, since the two cannot be told apart before they run.
 
 **Tests.** `TestOldOwnerRejectsNewParentOfRunThatWaitsForSignal` and `testdata/bugs/waits/signal-child-starves-shard-move` failed without the fix.
-`TestSenderAdmissionEndsUnderSteadyTraffic` checks that the rule terminates.
+`TestSenderAdmissionServesSendersAndEndsRelease` checks that the rule terminates.

@@ -191,6 +191,7 @@ func (m *Machine) ApplyDraft(draft *Draft) {
 		c.Inherited = draft.MayRepeat
 		m.createCall(c)
 	}
+	m.noteShardSender(draft)
 	m.applySignals(draft)
 	m.applyCancels(draft)
 	for _, c := range draft.calls {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -25,6 +26,8 @@ type releaseTraces struct {
 	// nextEntry is the entry of record.ShardIndex at which the next trace starts, not before nextTraceAt.
 	nextEntry   record.Entry
 	nextTraceAt time.Duration
+	// scanBound is the latest id at the start of the current scan of that index. It ends the scan however fast entries are added.
+	scanBound base.RecordID
 	// holders has the instances that the latest rejections have named.
 	holders map[serviceShard]string
 	// senders admits the calls that may send an awaited signal, which no trace reaches.
@@ -59,14 +62,23 @@ func (m *Machine) traceReleasedShards(shards directory.ShardSet) {
 			}
 		}
 	}
-	budget := maxTracedCalls
-	for _, key := range listShardKeys(shards) {
+	keys, budget := listShardKeys(shards), maxTracedCalls
+	if oldestID := m.findOldestShardRecord(keys); oldestID != 0 {
+		h.senders.Advance(oldestID, m.lastID, m.now.Monotonic, max(m.limits.RejectionTimeout/senderStallDivisor, minHandoffStall))
+	}
+	if h.nextEntry == (record.Entry{}) {
+		h.scanBound = m.lastID
+	}
+	for _, key := range keys {
 		if key < h.nextEntry.Key {
 			continue
 		} else if key > h.nextEntry.Key {
 			h.nextEntry = record.Entry{Key: key}
 		}
 		for _, entry := range m.storage.ListEntries(record.ShardIndex, h.nextEntry, key, budget) {
+			if entry.Call > h.scanBound {
+				break
+			}
 			m.traceShardEntry(entry)
 			h.nextEntry.Call, budget = entry.Call+1, budget-1
 		}
@@ -75,7 +87,17 @@ func (m *Machine) traceReleasedShards(shards directory.ShardSet) {
 		}
 	}
 	h.nextEntry = record.Entry{}
-	h.senders.EndScan(m.now.Monotonic, max(m.limits.RejectionTimeout/senderStallDivisor, minHandoffStall), m.lastID)
+	h.senders.EndScan()
+}
+
+// findOldestShardRecord returns the lowest id under keys in record.ShardIndex, or 0.
+func (m *Machine) findOldestShardRecord(keys []int64) (oldestID base.RecordID) {
+	for _, key := range keys {
+		for _, entry := range m.storage.ListEntries(record.ShardIndex, record.Entry{Key: key}, key, 1) {
+			oldestID = min(cmp.Or(oldestID, entry.Call), entry.Call)
+		}
+	}
+	return oldestID
 }
 
 // listShardKeys returns the keys of shards in record.ShardIndex, in ascending order.
@@ -91,24 +113,34 @@ func (m *Machine) traceShardEntry(entry record.Entry) {
 	senders := &m.handoff.senders
 	if entry.Key >= record.GetOriginShardKey(0) {
 		if c := m.loadCall(entry.Call); c != nil && !c.State.IsFinal() {
-			if m.traceCallOrBlockerForDrain(c); c.Phase == record.PhaseBound {
-				senders.NoteWait(entry.Call)
-			}
+			m.traceCallOrBlockerForDrain(c)
+			senders.NoteWait()
 		}
 		return
 	}
 	r := m.readTracedRun(entry.Call)
 	m.traceRun(r, wire.Trace{})
 	if stored := m.readRun(entry.Call); stored.Wait != nil || r != nil && len(r.listCallWaits()) > 0 {
-		senders.NoteWait(entry.Call)
-		senders.ExcludeMethod(stored.Method, entry.Call, m.now.Monotonic)
+		senders.NoteWait()
+		senders.NoteRecord(stored.Method, handoff.Receiver, m.lastID)
 	}
 }
 
 // noteShardHook follows the creation of c by a function of the method origin.
 func (m *Machine) noteShardHook(c *call, origin base.MethodName) {
 	if c.GetShardEntry().Call != 0 && !m.handoff.listed.Contains(int(c.OriginShard.Shard)) {
-		m.handoff.senders.ExcludeMethod(origin, c.ID.Counter, m.now.Monotonic)
+		kind := handoff.CallWithHook
+		if c.Method.IsTimer() {
+			kind = handoff.Receiver
+		}
+		m.handoff.senders.NoteRecord(origin, kind, m.lastID)
+	}
+}
+
+// noteShardSender precedes the signals and cancels of draft.
+func (m *Machine) noteShardSender(draft *Draft) {
+	if len(draft.signals) > 0 || len(draft.cancels) > 0 {
+		m.handoff.senders.NoteSender(draft.Origin.Method)
 	}
 }
 

@@ -1,61 +1,108 @@
 package handoff
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// SenderAdmission decides which new calls an instance accepts for the shards that it is releasing. A run or call that keeps such a
-// shard may wait, directly or through other calls, for a signal that the handler of any new call sends:
+// SenderAdmission decides which new calls an instance accepts for the shards that it is releasing. A record, which is a run, call or
+// timer that keeps such a shard, may wait for a signal or a cancel that the handler of any new call sends. No call is admitted unless a
+// record waits. Otherwise the records that its method has left during the release decide:
 //
-//  1. While a scan of those records finds one that waits, every method is admitted.
-//  2. A method is excluded once it has left a waiting run or a hook, so each prolongs the release only once.
-//  3. If the oldest waiting record stays the same for a timeout, the exclusions end, since the sender may have an excluded method. The
-//     timeout doubles each time, so it eventually exceeds every wait that ends without such a call.
+//  1. A method that has left neither a hook nor a waiting record is admitted.
+//  2. A method that has left only calls with hooks, or has sent a signal or a cancel, is admitted while a record up to senderBound is
+//     open. That bound covers the records that rules 1 and 3 have admitted, and does not grow through this rule.
+//  3. Every method is admitted during a generation. One begins when the oldest record has been the same for the stall timeout, and ends
+//     when the records that were open at its beginning have closed. Each doubles the timeout.
+//
+// Every sender is served: while its receiver is open, the oldest record can change only finitely often, so a generation begins that
+// lasts until the receiver has closed. Only a sender outside rules 1 and 2 waits for that.
+//
+// The release ends under any traffic whose records close within some duration D without rule 3. A generation then lasts at most D, and
+// none begins once the timeout exceeds D. Each method raises senderBound at most twice, so rule 2 ends D after the last increase. Rule 1
+// adds no waiting record, so it ends with the last wait, and the remaining records close.
+//
+// No rule ends a release while each new run needs a later call of its own method, since the two are indistinguishable before they run.
 //
 // The state is volatile and needs no undo, since only a shard that is still owned accepts a call. The zero value admits nothing.
 type SenderAdmission struct {
-	// oldestWaiter is the lowest id of a waiting record in the latest complete scan, and scannedWaiter in the current one, or 0.
-	oldestWaiter, scannedWaiter base.RecordID
-	excluded                    map[base.MethodName]bool
-	// ignoredThrough is the latest id at the latest reset of excluded. Records up to it exclude no method.
-	ignoredThrough base.RecordID
-	resetCount     int
-	// changedAt is when oldestWaiter last changed or excluded last grew.
+	methods map[base.MethodName]methodHistory
+	// hadWaiter says that the latest complete scan has found a waiting record, and hasWaiter that the current one has.
+	hadWaiter, hasWaiter bool
+	// oldestID is the lowest id of an open record, since changedAt.
+	oldestID  base.RecordID
 	changedAt time.Duration
+	// senderBound is the id bound of rule 2. generationBound is that of rule 3, or 0 between generations.
+	senderBound, generationBound base.RecordID
+	generationCount              int
+}
+
+// RecordKind classifies a record that delays a release.
+type RecordKind uint8
+
+const (
+	// CallWithHook is a call that has OnResult or OnCompensate.
+	CallWithHook RecordKind = iota + 1
+	// Receiver is a waiting run or a timer.
+	Receiver
+)
+
+type methodHistory struct {
+	// highestKind is the highest kind of the records that the method has left, or 0.
+	highestKind RecordKind
+	isSender    bool
 }
 
 // IsAdmitted reports whether a new call of method may run in a shard that the instance is releasing.
 func (a *SenderAdmission) IsAdmitted(method base.MethodName) bool {
-	return a.oldestWaiter != 0 && !a.excluded[method]
+	if !a.hadWaiter && !a.hasWaiter {
+		return false
+	}
+	history := a.methods[method]
+	isLikelySender := history.highestKind == CallWithHook || history.isSender
+	return history.highestKind == 0 || isLikelySender && a.oldestID <= a.senderBound || a.generationBound != 0
 }
 
-// NoteWait adds the record id, which waits for a signal or a callee, to the current scan.
-func (a *SenderAdmission) NoteWait(id base.RecordID) {
-	a.scannedWaiter = min(cmp.Or(a.scannedWaiter, id), id)
+// NoteWait reports that the current scan has found a waiting record.
+func (a *SenderAdmission) NoteWait() { a.hasWaiter = true }
+
+// EndScan completes the current scan.
+func (a *SenderAdmission) EndScan() { a.hadWaiter, a.hasWaiter = a.hasWaiter, false }
+
+// NoteRecord reports that method has left a record of kind. lastID is the id of the instance's latest record.
+func (a *SenderAdmission) NoteRecord(method base.MethodName, kind RecordKind, lastID base.RecordID) {
+	if history := a.methods[method]; kind > history.highestKind {
+		history.highestKind, a.senderBound = kind, lastID
+		a.setHistory(method, history)
+	}
 }
 
-// ExcludeMethod reports that method has left the record id, which delays a release.
-func (a *SenderAdmission) ExcludeMethod(method base.MethodName, id base.RecordID, now time.Duration) {
-	if id <= a.ignoredThrough || a.excluded[method] {
-		return
-	}
-	if a.excluded == nil {
-		a.excluded = map[base.MethodName]bool{}
-	}
-	a.excluded[method], a.changedAt = true, now
+// NoteSender reports that method has sent a signal or a cancel.
+func (a *SenderAdmission) NoteSender(method base.MethodName) {
+	a.setHistory(method, methodHistory{highestKind: a.methods[method].highestKind, isSender: true})
 }
 
-// EndScan completes the current scan. lastID is the id of the instance's latest record.
-func (a *SenderAdmission) EndScan(now, firstTimeout time.Duration, lastID base.RecordID) {
-	switch {
-	case a.scannedWaiter != a.oldestWaiter:
-		a.oldestWaiter, a.changedAt = a.scannedWaiter, now
-	case a.oldestWaiter != 0 && len(a.excluded) > 0 && (now-a.changedAt)>>a.resetCount >= firstTimeout:
-		a.excluded, a.ignoredThrough = nil, lastID
-		a.resetCount++
+func (a *SenderAdmission) setHistory(method base.MethodName, history methodHistory) {
+	if a.methods == nil {
+		a.methods = map[base.MethodName]methodHistory{}
 	}
-	a.scannedWaiter = 0
+	a.methods[method] = history
+}
+
+// Advance begins and ends generations. oldestID is the lowest id of an open record, and lastID the id of the instance's latest record.
+func (a *SenderAdmission) Advance(oldestID, lastID base.RecordID, now, firstTimeout time.Duration) {
+	if a.oldestID == 0 || a.generationBound != 0 {
+		a.senderBound = lastID
+	}
+	if oldestID != a.oldestID {
+		a.oldestID, a.changedAt = oldestID, now
+	}
+	if oldestID > a.generationBound {
+		a.generationBound = 0
+	}
+	if a.generationBound == 0 && (a.hadWaiter || a.hasWaiter) && (now-a.changedAt)>>a.generationCount >= firstTimeout {
+		a.generationBound = lastID
+		a.generationCount++
+	}
 }

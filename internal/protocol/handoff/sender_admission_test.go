@@ -1,6 +1,8 @@
 package handoff
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,36 +11,146 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// Each admitted booking waits for 100 s, and one arrives every second.
-func TestSenderAdmissionEndsUnderSteadyTraffic(t *testing.T) {
-	const waitDuration = 100 * time.Second
-	methods, other := []base.MethodName{{Name: "book"}, {Name: "rebook"}}, base.MethodName{Name: "approve"}
-	type waitingRun struct {
-		id     base.RecordID
-		method base.MethodName
-		endsAt time.Duration
+const (
+	firstStallTimeout = 14 * time.Second
+	longWait          = 100 * time.Second
+)
+
+// methodModel describes the record that each call of a method leaves. Its zero kind is a run that does not wait.
+type methodModel struct {
+	name string
+	kind RecordKind
+	// duration is the mean lifetime of the record. With a sender, that method is called after this time, and closes the record.
+	duration time.Duration
+	sender   *methodModel
+	// isSignalHidden says that the method sends its signal through other code, so NoteSender is not called.
+	isSignalHidden bool
+}
+
+type recordModel struct {
+	id     base.RecordID
+	method *methodModel
+	dueAt  time.Duration
+}
+
+// releaseModel advances a SenderAdmission once per second.
+type releaseModel struct {
+	admission      SenderAdmission
+	random         *rand.Rand
+	records        []recordModel
+	lastID         base.RecordID
+	now            time.Duration
+	maxSenderDelay time.Duration
+}
+
+func (m *releaseModel) addRecord(method *methodModel) {
+	m.lastID++
+	m.records = append(m.records, recordModel{m.lastID, method, m.now + time.Duration(m.random.Int64N(int64(2*method.duration)))})
+}
+
+func (m *releaseModel) offerCall(method *methodModel) (isAdmitted bool) {
+	name := base.MethodName{Name: method.name}
+	if isAdmitted = m.admission.IsAdmitted(name); isAdmitted {
+		m.addRecord(method)
+		m.admission.NoteRecord(name, method.kind, m.lastID)
 	}
-	var admission SenderAdmission
-	runs, lastID := []waitingRun{{1, methods[0], waitDuration}}, base.RecordID(1)
-	for now := time.Duration(0); len(runs) > 0; now += time.Second {
-		require.Less(t, now, 5*waitDuration)
-		for _, run := range runs {
-			admission.NoteWait(run.id)
-			admission.ExcludeMethod(run.method, run.id, now)
+	return isAdmitted
+}
+
+func (m *releaseModel) scanRecords() {
+	m.admission.Advance(m.records[0].id, m.lastID, m.now, firstStallTimeout)
+	for _, record := range m.records {
+		if record.method.kind != 0 {
+			m.admission.NoteWait()
 		}
-		admission.EndScan(now, 14*time.Second, lastID)
-		require.True(t, admission.IsAdmitted(other))
-		for _, method := range methods {
-			if admission.IsAdmitted(method) {
-				lastID++
-				runs = append(runs, waitingRun{lastID, method, now + waitDuration})
+		if record.method.kind == Receiver {
+			m.admission.NoteRecord(base.MethodName{Name: record.method.name}, Receiver, m.lastID)
+		}
+	}
+	m.admission.EndScan()
+}
+
+func (m *releaseModel) closeDueRecords() {
+	for _, record := range slices.Clone(m.records) {
+		if record.dueAt > m.now {
+			continue
+		}
+		if sender := record.method.sender; sender != nil {
+			if !m.offerCall(sender) {
+				continue
 			}
+			if !sender.isSignalHidden {
+				m.admission.NoteSender(base.MethodName{Name: sender.name})
+			}
+			m.maxSenderDelay = max(m.maxSenderDelay, (m.now - record.dueAt).Truncate(time.Second))
 		}
-		for len(runs) > 0 && runs[0].endsAt <= now {
-			runs = runs[1:]
-		}
+		m.records = slices.DeleteFunc(m.records, func(other recordModel) bool { return other.id == record.id })
 	}
-	require.Greater(t, lastID, base.RecordID(2), "no stall ended the exclusions")
-	admission.EndScan(5*waitDuration, 14*time.Second, lastID)
-	require.False(t, admission.IsAdmitted(other))
+}
+
+func TestSenderAdmissionServesSendersAndEndsRelease(t *testing.T) {
+	quote := &methodModel{name: "quote", duration: 2 * time.Second}
+	pay := &methodModel{name: "pay", kind: CallWithHook, duration: 5 * time.Second}
+	newBooking := func(duration time.Duration, sender *methodModel) *methodModel {
+		return &methodModel{name: "book", kind: Receiver, duration: duration, sender: sender}
+	}
+	newApproval := func(kind RecordKind, isSignalHidden bool) *methodModel {
+		return &methodModel{name: "approve", kind: kind, duration: 2 * time.Second, isSignalHidden: isSignalHidden}
+	}
+	rebook := &methodModel{name: "rebook", kind: Receiver, duration: longWait}
+	sameMethodApproval := &methodModel{name: "book", duration: time.Second}
+	for name, mix := range map[string]struct {
+		// booking has 40 open records at the start. It is also called every second unless isStopped, like each of otherMethods.
+		booking        *methodModel
+		isStopped      bool
+		otherMethods   []*methodModel
+		maxSenderDelay time.Duration
+	}{
+		"short waits":                 {booking: newBooking(2*time.Second, nil), otherMethods: []*methodModel{quote, pay}},
+		"long waits of two methods":   {booking: newBooking(longWait, nil), otherMethods: []*methodModel{rebook, quote, pay}},
+		"only hooks":                  {booking: pay, otherMethods: []*methodModel{quote}},
+		"plain sender":                {booking: newBooking(longWait, newApproval(0, false)), otherMethods: []*methodModel{quote, pay}},
+		"sender with a hook":          {booking: newBooking(longWait, newApproval(CallWithHook, false)), otherMethods: []*methodModel{quote, pay}},
+		"indirect sender with a hook": {booking: newBooking(longWait, newApproval(CallWithHook, true))},
+		"sender that waits":           {booking: newBooking(longWait, newApproval(Receiver, false)), otherMethods: []*methodModel{quote}},
+		"indirect sender that waits": {
+			booking: newBooking(5*time.Second, newApproval(Receiver, true)), isStopped: true, maxSenderDelay: 2 * firstStallTimeout,
+		},
+		"sender of the same method": {booking: newBooking(longWait, sameMethodApproval), isStopped: true, maxSenderDelay: firstStallTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			traffic := mix.otherMethods
+			if !mix.isStopped {
+				traffic = append(traffic, mix.booking)
+			}
+			for seed := range uint64(10) {
+				model := releaseModel{random: rand.New(rand.NewPCG(seed, 0))}
+				for range 40 {
+					model.addRecord(mix.booking)
+				}
+				for ; len(model.records) > 0; model.now += time.Second {
+					// A record lives for at most 2*longWait, which exceeds the timeout in at most four generations.
+					require.Less(t, model.now, 10*2*longWait, "seed %d: the release does not end", seed)
+					model.scanRecords()
+					for _, method := range traffic {
+						model.offerCall(method)
+					}
+					model.closeDueRecords()
+				}
+				require.LessOrEqual(t, model.maxSenderDelay, mix.maxSenderDelay, "seed %d", seed)
+			}
+		})
+	}
+}
+
+func TestSenderAdmissionFollowsWaitsBeforeScanEnds(t *testing.T) {
+	var admission SenderAdmission
+	method := base.MethodName{Name: "approve"}
+	require.False(t, admission.IsAdmitted(method))
+	admission.NoteWait()
+	require.True(t, admission.IsAdmitted(method))
+	admission.EndScan()
+	require.True(t, admission.IsAdmitted(method))
+	admission.EndScan()
+	require.False(t, admission.IsAdmitted(method))
 }
