@@ -79,6 +79,8 @@ type Engine struct {
 	isUnconfirmed atomic.Bool
 	isActive      atomic.Bool
 	isDraining    atomic.Bool
+	// committedSchemaVersion is the result of GetSchemaVersion.
+	committedSchemaVersion atomic.Int64
 	// done is closed once the database is closed.
 	done chan struct{}
 

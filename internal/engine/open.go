@@ -135,6 +135,7 @@ func (e *Engine) loadMachine() (err error) {
 		if meta.SchemaVersion > options.SchemaVersion && options.Recovery == nil {
 			return base.Errorf(base.CodeUnsupportedVersion, "%w, but this node has %d", schemaVersionError(meta.SchemaVersion), options.SchemaVersion)
 		}
+		e.committedSchemaVersion.Store(int64(min(meta.SchemaVersion, options.SchemaVersion)))
 		latestEpoch, err := store.NewReader(e.db).ReadLatestEpoch()
 		if err == nil {
 			provedPosition = e.openRestartProof(latestEpoch)

@@ -25,6 +25,9 @@ func (e *Engine) runWithSchemaVersion(function func() error) error {
 	return nil
 }
 
+// GetSchemaVersion returns a version that the database is known to have committed, at its load or with an update. It never waits.
+func (e *Engine) GetSchemaVersion() int { return int(e.committedSchemaVersion.Load()) }
+
 func (e *Engine) readWriteMark() (mark string, err error) {
 	err = e.db.Query(selectWriteMark, func(row database.Row) error {
 		mark = row.Text(0)

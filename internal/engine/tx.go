@@ -43,6 +43,8 @@ type update struct {
 	isMigration bool
 	// hasFailed says that the latest run of fn was discarded with an error.
 	hasFailed bool
+	// schemaVersion is that of the database after the latest run of fn.
+	schemaVersion int
 }
 
 type updateKind uint8
@@ -60,7 +62,7 @@ func (u *update) run() error {
 		return err
 	}
 	err := u.engine.runWithSchemaVersion(func() error { return u.engine.runTx(u.ctx, &Tx{isMigration: u.isMigration}, u.fn) })
-	u.hasFailed = err != nil
+	u.hasFailed, u.schemaVersion = err != nil, u.engine.machine.GetSchemaVersion()
 	return err
 }
 
@@ -98,6 +100,9 @@ func (e *Engine) submitUpdate(ctx context.Context, source Source, fn TxFunc, kin
 	}
 	if err != nil {
 		return err // The inbox may still refer to u.
+	}
+	if u.schemaVersion == e.options.SchemaVersion && u.schemaVersion > e.GetSchemaVersion() {
+		e.committedSchemaVersion.Store(int64(u.schemaVersion))
 	}
 	*u = update{}
 	updatePool.Put(u)

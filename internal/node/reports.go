@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"encoding/json"
+	"runtime"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -31,6 +32,8 @@ type report struct {
 	DatabaseFormat int `json:"database_format,omitempty"`
 	// Build is engine.GetBuild of the sender. A pinned node and one of an older release omit it.
 	Build uint64 `json:"build,omitempty"`
+	// Architecture is runtime.GOARCH of the sender. An older release omits it.
+	Architecture string `json:"architecture,omitempty"`
 	healthReport
 	livenessReport
 	IsFormed  bool `json:"is_formed,omitempty"`
@@ -118,7 +121,7 @@ func (t *memberTable) publishReport() {
 		Node: n.options.Self.Name, ProcessID: n.processID, Layout: n.layout, Host: n.options.Host, Zone: n.options.Self.Zone, IsMovable: !n.isPinned(),
 		IsObserver: n.options.IsObserver, IsLeaving: n.isLeaving, IsRemoved: n.isRemoved(), SchemaVersion: &n.options.SchemaVersion,
 		healthReport: n.health.report, IsFormed: n.record.Formation == membership.Formed, WantsInit: n.initCount > 0,
-		DatabaseFormat: cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion), Build: n.build,
+		DatabaseFormat: cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion), Build: n.build, Architecture: runtime.GOARCH,
 	}
 	own.ForcesInit, own.SilentServices = n.formation.forcedInitCount > 0, n.formation.silentServices
 	own.RestoredFiles, own.FencedNew = n.formation.files.listInstances(), n.listFencedNewGroups()

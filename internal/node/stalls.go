@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -60,6 +61,8 @@ func (n *Node) enterPhase(started *instance, opened *engine.Engine, phase startP
 // checkStalls runs on each tick.
 func (n *Node) checkStalls() {
 	for _, running := range n.listRunningInstances() {
+		// A commit of Setup already excludes the nodes with a lower version.
+		running.schemaVersion = max(running.schemaVersion, running.engine.GetSchemaVersion())
 		timeout, cause := n.findStall(running)
 		if running.stalledTime += tickInterval; cause == nil {
 			running.stalledTime, running.stall = 0, nil
@@ -104,9 +107,14 @@ func (n *Node) findStall(running *instance) (timeout time.Duration, cause error)
 func (n *Node) hasOtherBuild(running *instance) bool {
 	return slices.ContainsFunc(n.statuses[running.name].Members, func(replica replication.MemberStatus) bool {
 		m := n.members.byName[replica.Node]
-		return m != nil && replica.IsResponding && m.report.IsMovable && !m.report.IsLeaving && m.report.Build != n.build &&
+		return m != nil && replica.IsResponding && m.report.IsMovable && !m.report.IsLeaving && m.report.isOtherBuild(n.build) &&
 			(m.report.SchemaVersion == nil || *m.report.SchemaVersion >= running.schemaVersion)
 	})
+}
+
+// isOtherBuild is false for a sender of another CPU architecture, whose executable also differs within one release.
+func (r *report) isOtherBuild(build uint64) bool {
+	return r.Build != build && (r.Architecture == "" || r.Architecture == runtime.GOARCH)
 }
 
 var (

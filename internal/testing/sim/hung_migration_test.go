@@ -55,3 +55,30 @@ func TestMigrationThatRunsSQLIsNotInterruptedBesideAnotherBuild(t *testing.T) {
 		return err
 	})
 }
+
+func TestMigrationIsNotInterruptedForNodesWithLowerSchemaVersion(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		preferred, runCount := f.findPreferredMachine(), 0
+		preferred.Build, preferred.schemaVersion = 2, 1
+		preferred.beforeSetup = func(ctx context.Context, kernel *callkernel.Kernel) error {
+			err := kernel.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+				_, err := tx.ExecContext(ctx, "CREATE TABLE IF NOT EXISTS rates (cents INTEGER)")
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return kernel.Migrate(ctx, func(ctx context.Context, _ *callkernel.Tx) error {
+				runCount++
+				return f.SleepContext(ctx, 25*time.Second)
+			})
+		}
+		preferred.Kill()
+		f.Sleep(8 * time.Second)
+		err := f.callInstance(soleInstance, 2*time.Minute)
+		if preferred.beforeSetup = nil; err == nil && runCount != 1 {
+			return fmt.Errorf("the second migration has run %d times", runCount)
+		}
+		return err
+	})
+}

@@ -1,0 +1,1 @@
+../hung-migration-keeps-instance/case.go
