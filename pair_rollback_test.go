@@ -16,6 +16,16 @@ import (
 func TestRolledBackPairWaitsForThirdNode(t *testing.T) {
 	service := callkernel.Service{Name: "payments", Instances: 1, Keyed: true}
 	s := newNodeService(t, 3, service)
+	directory := s.configs[0].Directory
+	entries := directory.ListInstances()
+	s.checkPairRollback("payments-2", func(nodeCount int) {
+		require.NoError(t, directory.ReplaceWithServices([]callkernel.Service{service}, entries[:nodeCount]...))
+	}, func() {})
+}
+
+// checkPairRollback rolls two nodes back to before the third has joined, and requires that they wait for awaitedNode.
+func (s *nodeService) checkPairRollback(awaitedNode string, listNodes func(nodeCount int), initService func()) {
+	t := s.t
 	cancelledCtx, cancel := context.WithCancel(s.ctx)
 	cancel()
 	stopNodes := func(nodes []*callkernel.Node) {
@@ -25,11 +35,10 @@ func TestRolledBackPairWaitsForThirdNode(t *testing.T) {
 			}
 		}
 	}
-	directory := s.configs[0].Directory
-	entries := directory.ListInstances()
-	require.NoError(t, directory.ReplaceWithServices([]callkernel.Service{service}, entries[:2]...))
+	listNodes(2)
 	s.startNode(0)
 	s.startNode(1)
+	initService()
 	require.Equal(t, 1, s.chargeAmount(0, "before-snapshot", 7))
 	stopNodes(s.nodes[:2])
 	snapshots := []string{t.TempDir(), t.TempDir()}
@@ -37,7 +46,7 @@ func TestRolledBackPairWaitsForThirdNode(t *testing.T) {
 		require.NoError(t, os.CopyFS(snapshot, os.DirFS(s.configs[index].DataDirectory)))
 	}
 
-	require.NoError(t, directory.ReplaceWithServices([]callkernel.Service{service}, entries...))
+	listNodes(3)
 	s.startAllNodes()
 	s.waitUntil("payments-2 votes", func() bool {
 		return slices.ContainsFunc(s.nodes[2].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool { return replica.Copies == 3 })
@@ -54,7 +63,8 @@ func TestRolledBackPairWaitsForThirdNode(t *testing.T) {
 		s.waitUntil("the replica waits for payments-2", func() bool {
 			require.Empty(t, slices.Concat(s.nodes[0].ListKernels(), s.nodes[1].ListKernels()))
 			return slices.ContainsFunc(node.GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
-				return strings.Contains(replica.Problem, "and payments-2 may have a later one")
+				return strings.Contains(replica.Problem, "and "+awaitedNode+" may have a later one") &&
+					strings.Contains(replica.Problem, "remove them from the directory or DNS")
 			})
 		})
 	}

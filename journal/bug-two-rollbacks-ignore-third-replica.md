@@ -9,9 +9,9 @@
 **Fix.** If both members of a group of two start without a proof and the replica count is above 2, they also wait for every other listed node, or for the live nodes
 of the record with DNS. The names come from the directory, since the old record lacks them. A running voter still confirms the other one alone.
 
-**Cost.** Such a pair also waits after a reboot of both while a third node is listed but has never joined, or is still listed after `callkernel force`. `status` names the node.
+**Cost.** Such a pair also waits after a reboot of both while a third node is listed but has never joined, or is [still listed after `callkernel force`](bug-forced-pair-waits-after-each-reboot.md). `status` names the node.
 
-**Limit.** A rollback of two disks to a time at which the third was a learner looks exactly like a reboot after a demotion. With DNS, the pair cannot name a node that joined after the snapshots.
+**Limit.** A rollback of two disks to a time at which the third was a learner looks exactly like a reboot after a demotion. DNS needed [a second fix](bug-dns-pair-rollback-loses-row.md).
 Replication tolerates the rollback of a minority only.
 
 **Tests.** `TestRolledBackPairWaitsForThirdNode`, seen failing without the fix, and `testdata/bugs/remaining/two-rollbacks-ignore-third-replica`.

@@ -57,21 +57,30 @@ func (n *Node) listPossibleVoters(instance string) (names []string, requiredCoun
 	return names, len(names) - 1
 }
 
-// listPossibleThirdVoters returns the other nodes that may know a later configuration of a group of two. It reads the directory,
-// because an old record lacks the nodes that were added since.
-func (n *Node) listPossibleThirdVoters(instance string) (names []string) {
+// listPossibleThirdVoters returns the other nodes that may know a later configuration of a group of two. It reads the directory
+// or DNS, because an old record lacks the nodes that were added since. silentAddresses are those of DNS at which no node has reported
+// its name, or the DNS name while that has no answer.
+func (n *Node) listPossibleThirdVoters(instance string) (names, silentAddresses []string) {
 	service := n.getService()
 	if max(service.Replicas, n.getReplicaCount()) <= 2 {
-		return nil
+		return nil, nil
 	}
 	if service.DNS != "" {
 		names, _ = n.listPossibleVoters(instance)
-		return names
+		for _, m := range n.members.listMembers(responseTimeout) { // A report can precede the node's entry in the record.
+			if !slices.Contains(names, m.report.Node) {
+				names = append(names, m.report.Node)
+			}
+		}
+		if len(n.members.addresses) == 0 {
+			return names, []string{service.DNS}
+		}
+		return names, n.members.listSilentTargets()
 	}
 	for _, listed := range n.options.GetDirectory().ListNodes(service.Name) {
 		if listed.Name != n.options.Self.Name {
 			names = append(names, listed.Name)
 		}
 	}
-	return names
+	return names, nil
 }

@@ -21,5 +21,10 @@ func (g *group) needsGrowthCheck() bool {
 
 // mayHaveOutgrownPair reports whether a node that has not answered may know a later configuration of a pair.
 func (g *group) mayHaveOutgrownPair() bool {
-	return g.needsGrowthCheck() && (len(g.settings.placement.Nodes) == 0 || len(g.listAwaitedPossibleVoters()) > 0)
+	return g.needsGrowthCheck() && (len(g.settings.placement.Nodes) == 0 || len(g.listAwaitedThirdVoters()) > 0)
+}
+
+// listAwaitedThirdVoters returns the names and addresses of the nodes for which a pair waits.
+func (g *group) listAwaitedThirdVoters() []string {
+	return slices.Concat(g.listAwaitedPossibleVoters(), g.settings.placement.SilentAddresses)
 }

@@ -1,0 +1,27 @@
+"""One host of three is lost, and `callkernel force` continues the instance on the other two. Both then shut down cleanly and reboot,
+while the lost node is still listed. The control keeps their restart proofs in that second restart."""
+from cluster import *
+
+def restart_nodes(nodes, clears_proofs):
+    for node in nodes if clears_proofs else []:
+        node.clear_shared_memory()
+    start_nodes(nodes)
+
+def run_reboots():
+    *pair, _ = payments = create_nodes("payments", 3)
+    write_directory([LISTED_PAYMENTS], payments)
+    start_nodes(payments)
+    wait_until_stable(payments).get_value("update", Key="before-force")
+    kill_nodes(payments)
+    restart_nodes(pair, True)
+    require_condition(wait_until(lambda: run_cli("force", "payments.0", "--yes", "--timeout", "15s").returncode == 0, 30, 1), "force succeeds")
+    wait_for_leader(pair, 2)
+    require_condition(measure_commit_delay(pair, "after-force", 20) is not None, "the forced instance commits")
+    for node in pair:
+        node.stop_process(signal.SIGTERM)
+    restart_nodes(pair, not IS_CONTROL)
+    commit_delay = measure_commit_delay(pair, "after-reboot", 20)
+    log_cli_output("status")
+    return commit_delay is not None, "a commit within 20 s, since every voter is back", f"seconds until a commit={commit_delay}"
+
+run_case(run_reboots)
