@@ -9,5 +9,6 @@
 - **Rejected:** Returning the context's error at once passed the script. It lost the true outcome of an ordinary commit, and a request without a deadline still missed the failover.
 - **Cost and limits:** One goroutine and four lock operations for each local request; the throughput was not measured. An `Update` with a slow commit
   can now have an unknown outcome. It still waits for its own function, and a lookup waits for a disk read that it has begun.
+  Under load, a frozen disk can still [stop the whole process](bug-frozen-disk-stops-whole-process.md).
 - **Test:** `TestRequestInStalledCommitEndsWithItsContext`, `TestRequestInStalledCommitContinuesAtNextLeader`, `TestUpdateInStalledCommitEndsWithItsContext`
   and `testdata/bugs/remaining/submit-at-frozen-leader-ignores-timeout`. Each failed without the fix.

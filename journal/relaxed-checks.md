@@ -617,3 +617,18 @@ Every unexpected one was a timeout of 5 or 15 s, which is the right answer. The 
 | `TestQueryThatOnlyItsOwnerRefusesCanBeRepeated` | It passed on the 503 of that timeout | Stricter now: it requires the owner's code |
 
 On four cores, 3, 20 and 20 tests failed without the wait, and only that one with it.
+
+## Changes that the model tester `pairs` read
+
+It had written none of them, and judged from the diffs.
+
+| Change | Verdict |
+|---|---|
+| `hung-migration-keeps-instance` uses a second executable (3b8821e1) | **Looser.** The original input still fails, and is now [its own case](bug-hung-migration-of-one-executable-keeps-instance.md) |
+| `large-queries-exhaust-memory` stops at the limit (b9259fb0) | As strict. Peak RSS is monotonic, and a pass still requires all 64 replies |
+| Two HTTP tests run serially (b16a9626) | The same assertions, with less contention. One stays serial, although the message of 7cf01cfd says that both are parallel |
+| HTTP tests wait for their instances (7cf01cfd) | **Slightly narrower:** none sends a request before the instance runs. Accepted, since 503 is right there |
+| `TestQueryThatOnlyItsOwnerRefusesCanBeRepeated` requires the owner's code (7cf01cfd) | Stricter |
+| The new `TestStoppedNodeAsksForRepetition` (7cf01cfd) | Stricter, but it covers only `Shutdown`, and the removed branch of the handler was for a stop with any cause |
+| `docs/guarantees.md`: `ErrCommitUnknown` after a blocked disk (b617c8fe) | **Weaker**, and no wrong answer. Any commit that lasts 2 s beyond its context qualifies, also a slow one on a single copy |
+| `failOver` is extracted in `stalled_commit_test.go` (622e5ab7) | As strict |
