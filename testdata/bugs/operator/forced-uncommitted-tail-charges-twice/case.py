@@ -18,8 +18,9 @@ def run_force():
     call_id = nodes["front-1"].send_command("call", instance="front-1", method="booking.charge", requests=[request])["value"][0]
     require_value(wait_for_final_state("front-1", call_id)["state"] == "done", "the majority finishes the call")
     require_value(wait_until(count_charges, 20), "the order is charged")
-    destroy_nodes(lost_nodes), end_partition([survivor])
+    destroy_nodes(lost_nodes)
     require_value(wait_until(lambda: execute_cli("force", "booking.0", "--yes").returncode == 0, 20), "force succeeds")
+    end_partition([survivor])  # Earlier, a retransmission from a closed socket could deliver the majority's commits.
     start_nodes(lost_nodes)
     exit_code, report = recover_instance("booking.0")
     print_progress("exit code of recover:", exit_code, summarize_report(report))
