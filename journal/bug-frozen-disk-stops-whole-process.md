@@ -8,6 +8,10 @@
   threads waited, but no `Submit` took over 1.1 s in six freezes. In the seventh one took 6.2 s; whether the limit had started a collection was not measured.
 - **Failed attempt:** `madvise(MADV_POPULATE_WRITE)` on the index after each lock, write and sync, so that the thread waits in a system call. No thread waited in Go code
   any longer, but a `Submit` still took 6.5 s in the first freeze. Probably that call holds the lock of the address space, which the runtime needs to map memory.
+- **Attempt that passed, and is not merged:** A `pwrite` of zero bytes to the `-shm` file after each index lock, index mapping, write and sync of SQLite. A freeze blocks
+  writes before it protects pages, so the thread waits in that call. No `Submit` took over 1.1 s in 36 freezes without the mapped WAL, and in 12 with it.
+  It narrows the race and leaves the cause: a thread that is preempted between that call and its store still faults. It does nothing for a device that stalls
+  without a freeze. It adds system calls to every read and commit, whose removal had saved 14 to 18% of `sparse`; its own cost was not measured. It is the next fix to try.
 - **Rejected:** The index in anonymous memory. By SQLite's design, another program that reads the database would build its own, see no lock on it, and read pages
   that a checkpoint overwrites. A `-shm` link to tmpfs fails, since SQLite opens that file with `O_NOFOLLOW`.
 - **Test:** `testdata/bugs/pairs/frozen-disk-stops-whole-process`, which is expected to fail.
