@@ -118,7 +118,7 @@ func (m *Monitor) ListNodes(ctx context.Context, services ...Service) []NodeStat
 func pollTarget[Result any](
 	ctx context.Context, m *Monitor, target *poller[Result], fetch func(context.Context) (Result, error),
 ) (result Result, age time.Duration, _ error) {
-	limits := pollLimits{maxWait: m.MaxWait}
+	limits := pollLimits{maxWait: m.MaxWait, skipsLateTarget: m.MaxWait != 0}
 	if m.MaxWait == 0 {
 		limits.maxWait = fetchTimeout
 	}

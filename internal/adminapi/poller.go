@@ -24,12 +24,18 @@ type sample[Result any] struct {
 	result Result
 	err    error
 	time   time.Time
+	// fetchDuration is how long the fetch took. A failure does not lower it, since fetch may return a cached timeout at once.
+	fetchDuration time.Duration
 	// isStale says that a newer fetch has not ended in time.
 	isStale bool
 }
 
 // pollLimits bounds the age of a sample that needs no fetch, and the wait for a fetch, counted from its start.
-type pollLimits struct{ maxAge, maxWait time.Duration }
+type pollLimits struct {
+	maxAge, maxWait time.Duration
+	// skipsLateTarget omits the wait if the previous fetch took longer than maxWait.
+	skipsLateTarget bool
+}
 
 func (p *poller[Result]) getSample(ctx context.Context, limits pollLimits, fetch func(context.Context) (Result, error)) sample[Result] {
 	p.mutex.Lock()
@@ -42,6 +48,9 @@ func (p *poller[Result]) getSample(ctx context.Context, limits pollLimits, fetch
 		go p.runFetch(context.WithoutCancel(ctx), fetch)
 	}
 	done, deadline := p.fetchDone, p.fetchStart.Add(limits.maxWait)
+	if limits.skipsLateTarget && p.latest.fetchDuration > limits.maxWait {
+		deadline = p.fetchStart
+	}
 	p.mutex.Unlock()
 
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -64,12 +73,16 @@ func (p *poller[Result]) runFetch(ctx context.Context, fetch func(context.Contex
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	close(p.fetchDone)
-	p.latest, p.fetchDone = sample[Result]{result: result, err: err, time: time.Now()}, nil
+	duration := time.Since(p.fetchStart)
+	if err != nil {
+		duration = max(duration, p.latest.fetchDuration)
+	}
+	p.latest, p.fetchDone = sample[Result]{result: result, err: err, time: time.Now(), fetchDuration: duration}, nil
 }
 
 // getResult waits for a result that is at most maxAge old.
 func (p *poller[Result]) getResult(ctx context.Context, maxAge time.Duration, fetch func(context.Context) (Result, error)) (result Result, _ error) {
-	latest := p.getSample(ctx, pollLimits{maxAge, fetchTimeout}, fetch)
+	latest := p.getSample(ctx, pollLimits{maxAge: maxAge, maxWait: fetchTimeout}, fetch)
 	if latest.isStale {
 		return result, errNoResponse
 	}
