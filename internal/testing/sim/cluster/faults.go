@@ -87,7 +87,7 @@ func injectClockStep(instance *Instance, maxStep time.Duration) func() {
 
 func injectFullDisk(instance *Instance) func() {
 	instance.Disk.FreeBytes = world.DrawElement(instance.Cluster.Random(), disk.NoOverwrites, 0, 5<<10, 20<<10)
-	return func() { instance.Disk.FreeBytes = disk.Unlimited }
+	return func() { instance.Disk.FreeBytes, instance.diskFreedAt = disk.Unlimited, instance.Cluster.Elapsed() }
 }
 
 func injectSlowDisk(instance *Instance) func() {
