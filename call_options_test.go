@@ -124,6 +124,32 @@ func TestSameInstanceAsFollowsEarlierCall(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
 }
 
+func TestSameInstanceAsFollowsMovedShard(t *testing.T) {
+	for name, precedesMove := range map[string]bool{"call before move": true, "call after move": false} {
+		t.Run(name, func(t *testing.T) {
+			_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+			caller, oldOwner, newOwner, blocker := nodes[0], nodes[1], nodes[2], newLatch()
+			startNode(caller)
+			startNode(oldOwner, handleCharge, handleRefund)
+			startNode(newOwner, handleRefund, handleLong(charge, blocker.blockAttempt))
+			chargeID := completeCall(t, caller, charge, 1, findRoutingKey(5))
+			orderingKey := callkernel.WithOrderingKey("booking")
+			kerneltest.Call(caller, charge, 2, findRoutingKey(1023), orderingKey) // It delays the refund until the move has ended.
+			if precedesMove {
+				kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID), orderingKey)
+			}
+			assignAllShards(t, oldOwner, newOwner)
+			waitForRelease(t, oldOwner)
+			if !precedesMove {
+				kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID), orderingKey)
+			}
+			blocker.release()
+			completeCall(t, caller, refund, 2, findRoutingKey(5), orderingKey)
+			require.Equal(t, []int{1, 2}, listEffects(t, newOwner, "refund"))
+		})
+	}
+}
+
 func TestIdempotencyKeyReturnsFirstCall(t *testing.T) {
 	_, caller, callee := startPair(t, handleCharge, handleRefund)
 	key := callkernel.WithIdempotencyKey("order-1")

@@ -81,6 +81,18 @@ func TestDrainWaitsForDelayedCallToSameInstance(t *testing.T) {
 	require.Equal(t, []int{1}, listEffects(t, payments, "refund"))
 }
 
+func TestDrainWaitsForDelayedCallToSameShard(t *testing.T) {
+	ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+	booking, owner := nodes[0], nodes[1]
+	startNode(booking)
+	startNode(owner, handleCharge, handleRefund)
+	startNode(nodes[2])
+	chargeID := completeCall(t, booking, charge, 1, findRoutingKey(5))
+	kerneltest.Call(booking, refund, 1, callkernel.WithSameInstanceAs(chargeID), callkernel.WithDelay(time.Second))
+	require.NoError(t, owner.Kernel.Drain(ctx))
+	require.Equal(t, []int{1}, listEffects(t, owner, "refund"))
+}
+
 func TestNameOfRemovedInstanceCanBeUsedAgain(t *testing.T) {
 	t.Parallel()
 	for name, replace := range map[string]func(node *kerneltest.Node, listAgain func()){

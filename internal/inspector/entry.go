@@ -98,7 +98,7 @@ func (q *query) getCallee(call *record.CallRecord) string {
 		return q.getPeerName(call.Channel)
 	case call.State.IsFinal():
 		return ""
-	case call.GetOptions().Instance != "" || q.options.GetDirectory == nil:
+	case call.GetOptions().Instance != "" && call.Shard == wire.NoShard || q.options.GetDirectory == nil:
 		return call.GetOptions().Instance
 	case q.directory == nil:
 		snapshot, err := q.options.GetDirectory()

@@ -45,6 +45,10 @@ func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.Call
 	case earlier.Method.Service != service:
 		return 0, "", base.Errorf(base.CodeInvalidArgument, "WithSameInstanceAs: %s is a call of %s, not of service %s", id, earlier.Method, service)
 	case earlier.Channel != 0 && earlier.State != base.StatePending:
+		// The rows of a shard move with it, so the call is routed by the shard. The instance only makes a drain wait for the call.
+		if owner, isOwned := m.directory.GetOwner(service, int(earlier.Shard)); isOwned {
+			return earlier.Shard, owner, nil
+		}
 		return wire.NoShard, m.GetPeerName(earlier.Channel), nil
 	case earlier.Shard != wire.NoShard || earlier.GetOptions().Instance != "":
 		return earlier.Shard, earlier.GetOptions().Instance, nil

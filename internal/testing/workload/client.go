@@ -48,7 +48,9 @@ func (a *App) Perform(ctx context.Context, plan Plan) Outcome {
 		if err != nil {
 			return Outcome{Err: err}
 		}
-		followUp.calls[0].request.Owner = outcome.Callee
+		if shardsCanMove := a.config.GetOwner == nil; plan.RoutingKey == "" || !shardsCanMove {
+			followUp.calls[0].request.Owner = outcome.Callee
+		}
 		followUp.calls[0].addOption(callkernel.WithSameInstanceAs(outcome.CallID))
 		followUp.performPlan(ctx)
 	}
