@@ -10,7 +10,7 @@
   from an earlier copy. A vacuumed file gets its label back, and its pages are replicated as any other program's changes are. One that lacks
   a commit is then replaced.
 - **Limit:** Those changes are one entry of at most 256 MiB. A larger file, or one that 0579392 has closed, is not relabelled, so its instance still stops.
-  That case has no script, since it needs over a gigabyte of disk.
+  [That is open](bug-vacuum-of-old-replicas-stops-instance.md).
 - **Cost:** Three small writes at each close of a replica.
 - **Tests:** `TestVacuumedReplicaContinuesFromItsPosition`, `TestVacuumedCopyOfEarlierStateIsNotRelabelled`, and `testdata/bugs/disks/offline-vacuum-stops-instance`, which was
   seen failing without the fix.

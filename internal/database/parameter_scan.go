@@ -2,8 +2,11 @@ package database
 
 import (
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // placeholder is a parameter of one statement, as SQLite sees it.
@@ -46,6 +49,39 @@ func extractPlaceholders(query string, timeTexts map[int]timeText) (string, []pl
 		}
 	}
 	return text.String() + query[copiedBytes:], placeholders
+}
+
+// checkColumnReferences fails if query refers to a column of a subquery by an expression that differs in renumbered, which is the
+// result of extractPlaceholders. SQLite names a column without an alias by its text, so it would select another one.
+func checkColumnReferences(query, renumbered string) error {
+	if query == renumbered || !strings.ContainsAny(query, "\"`[") {
+		return nil
+	}
+	tokens, isAlias := newTokenList(query), map[string]bool{}
+	var names []string
+	for index, token := range tokens {
+		if strings.IndexByte("\"`[", token.text[0]) >= 0 && len(token.text) > 2 && strings.ContainsAny(token.text, "?:@$#") {
+			name := token.text[1 : len(token.text)-1]
+			names, isAlias[name] = append(names, name), isAlias[name] || tokens.isAnyOf(index-1, "AS")
+		}
+	}
+	if names = slices.DeleteFunc(names, func(name string) bool { return isAlias[name] }); len(names) == 0 {
+		return nil
+	}
+	renumberedTokens := newTokenList(renumbered)
+	for index, token := range tokens {
+		if !tokens.isAnyOf(index-1, "SELECT", "DISTINCT", "ALL", ",") || token.opening < 0 || !tokens.isAnyOf(token.opening+1, "SELECT", "WITH") {
+			continue
+		}
+		for _, name := range names {
+			rest, isPrefix := strings.CutPrefix(query[token.offset:], name)
+			isWhole := isPrefix && strings.IndexFunc(rest, isIdentifierRune) != 0
+			if isWhole && !strings.HasPrefix(renumbered[renumberedTokens.getToken(index).offset:], name) {
+				return base.Errorf(base.CodeInvalidArgument, "the query refers to the column %q by the text of a parameter; name that column with AS", name)
+			}
+		}
+	}
+	return nil
 }
 
 // getColumnNames returns the names of the result columns. SQLite names one without an alias by its text, so this undoes extractPlaceholders there.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
@@ -19,6 +20,9 @@ var errUnclosedReplica = base.Errorf(base.CodeCorrupt, "the file is a replica th
 // prepare makes the file an unreplicated database in which every page has a checksum. It scans the file only if
 // another program may have written to it (journal/page-checksums.md). The caller holds the lock file.
 func (f fileSet) prepare() error {
+	if err := f.removeWALOfDeletedDatabase(); err != nil {
+		return err
+	}
 	if err := f.createFile(); err != nil {
 		return err
 	}
@@ -45,6 +49,34 @@ func (f fileSet) prepare() error {
 	})
 }
 
+// removeWALOfDeletedDatabase precedes the creation of a missing file, so that no crash leaves an empty file beside commits.
+func (f fileSet) removeWALOfDeletedDatabase() error {
+	if err := f.requireFile(); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if walPath, err := f.findWALWithCommits(); err == nil && walPath == "" {
+		return nil
+	}
+	return errors.Join(f.removeFiles(walSuffix, walLinkSuffix), f.syncDirectory())
+}
+
+// findWALWithCommits returns the path of the WAL or of its link if that has a commit, and otherwise "".
+func (f fileSet) findWALWithCommits() (walPath string, _ error) {
+	for _, suffix := range []string{walSuffix, walLinkSuffix} {
+		err := f.useFile(suffix, func(wal base.File) error {
+			hasCommits, err := pagefile.HasCommits(wal)
+			if hasCommits {
+				walPath = f.path + suffix
+			}
+			return err
+		})
+		if err != nil || walPath != "" {
+			return walPath, err
+		}
+	}
+	return "", nil
+}
+
 func (f fileSet) initializeFile(file base.File, header *pagefile.Header, walBytes int64) error {
 	switch size, err := file.Size(); {
 	case err != nil:
@@ -53,6 +85,13 @@ func (f fileSet) initializeFile(file base.File, header *pagefile.Header, walByte
 		return base.Errorf(base.CodeCorrupt, "the file is not a database")
 	case walBytes > 0 && size > 0:
 		return base.Errorf(base.CodeCorrupt, "the header of the database is lost, but %q holds commits", f.path+walSuffix)
+	}
+	switch walPath, err := f.findWALWithCommits(); {
+	case err != nil:
+		return err
+	case walPath != "":
+		return base.Errorf(base.CodeCorrupt, "the database file is empty, but %q holds commits: restore a backup, "+
+			"or delete %q to start with an empty database", walPath, f.path)
 	}
 	// What is left beside an empty file belongs to a database that has been deleted.
 	if err := errors.Join(f.removeFiles(walSuffix, walLinkSuffix, journalSuffix), f.syncDirectory()); err != nil {
@@ -74,7 +113,13 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	if err := errors.Join(f.repairWAL(conn), f.adoptCheckpointedPages(file, header, walBytes)); err != nil {
 		return err
 	}
-	err = f.useFile(chooseLatestWAL(header, walBytes), func(wal base.File) error { return pagefile.CheckWAL(wal) })
+	latestSuffix := chooseLatestWAL(header, walBytes)
+	err = f.useFile(latestSuffix, func(wal base.File) error {
+		if latestSuffix == walLinkSuffix { // repairWAL has not restored its last commit.
+			return pagefile.CheckIndexedWAL(wal, 0)
+		}
+		return pagefile.CheckWAL(wal)
+	})
 	if err == nil && walBytes <= 0 {
 		err = f.removeFiles(walLinkSuffix) // It may belong to a database that this one has replaced.
 	}

@@ -42,6 +42,8 @@ type script struct {
 	// tail is the text that is not prepared yet, and placeholders describes its parameters.
 	tail         string
 	placeholders []placeholder
+	// refusal is the result of checkColumnReferences.
+	refusal error
 	// argumentCount is the number of arguments that statements take.
 	argumentCount   int
 	namedParameters []parameter
@@ -80,6 +82,9 @@ func (s *script) start(ctx context.Context, args []any, runControl controlFunc) 
 }
 
 func (s *script) prepareNext() error {
+	if s.refusal != nil {
+		return s.refusal
+	}
 	if offset := strings.IndexByte(s.tail, 0); offset >= 0 {
 		return base.Errorf(base.CodeInvalidArgument, "the query has a NUL byte at offset %d", offset)
 	}
@@ -191,6 +196,7 @@ func (c *scriptCache) acquire(query string, args []any) *script {
 		timeTexts = chooseTimeTexts(query, args)
 	}
 	created.tail, created.placeholders = extractPlaceholders(query, timeTexts)
+	created.refusal = checkColumnReferences(query, created.tail)
 	if cached == nil && len(query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
 		created.isCached = true
 		c.scripts[key] = created

@@ -125,6 +125,26 @@ func TestIdentifierThatResemblesAParameterKeepsItsName(t *testing.T) {
 	}))
 }
 
+func TestReferenceToRenumberedColumnIsRefused(t *testing.T) {
+	db := openTestDB(t, Options{})
+	for _, query := range []string{
+		`SELECT "?2" FROM (SELECT ?2, ?1)`,
+		`WITH pair AS (SELECT ?2 + 1, ?1 + 1) SELECT [?1 + 1] FROM pair`,
+		`SELECT ":b" FROM (SELECT :a, :b)`,
+	} {
+		requireCode(t, base.CodeInvalidArgument, runStatement(db, query, 10, 20))
+	}
+	commitStatement(t, db, `CREATE TABLE answers ("?2", "$"); INSERT INTO answers VALUES (20, 20)`)
+	for _, query := range []string{
+		`SELECT "?2" FROM (SELECT ?1, ?2)`,
+		`SELECT "?2" FROM (SELECT ?2 AS "?2", ?1 AS other)`,
+		`SELECT "$" FROM answers, (SELECT $2, $1)`,
+		`SELECT "?2" FROM answers WHERE "?2" IN (?2, ?1)`,
+	} {
+		assert.Equal(t, 20, scanValue[int](t, db, query, 10, 20), query)
+	}
+}
+
 func TestTimeEqualityOnAnotherTableLeavesRangeRight(t *testing.T) {
 	db, _ := createTimeTables(t)
 	const query = "SELECT count(DISTINCT log.id) FROM texts AS log JOIN texts AS other WHERE log.at >= ?1"

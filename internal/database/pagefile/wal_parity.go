@@ -41,6 +41,12 @@ func findWALEnd(wal io.ReaderAt) (end walEnd, _ error) {
 	return end, err
 }
 
+// HasCommits reports whether SQLite's recovery would keep a commit of wal.
+func HasCommits(wal io.ReaderAt) (bool, error) {
+	end, err := findWALEnd(wal)
+	return end.frameCount > 0, err
+}
+
 func (e *walEnd) findRepair(wal io.ReaderAt) (*parity.Repair, error) {
 	if e.pageBytes == 0 {
 		return nil, nil
