@@ -126,3 +126,19 @@ func TestPermanentFailureOfCompensationIsLogged(t *testing.T) {
 	kerneltest.Call(parent, book, 7)
 	kerneltest.WaitUntil(t, "the log record", log.hasMatch.Load)
 }
+
+func TestCallerLogsOnlyErrorCodeOfOpenCompensation(t *testing.T) {
+	_, parent, callee := newPair(t)
+	log := watchLog(parent, " code=provider_down\n")
+	startNode(callee, handleCharge, handleLong(refund, func(context.Context, *callkernel.Run, int) error {
+		return callkernel.NewError("provider_down", "card 4111 cannot be refunded")
+	}))
+	startNode(parent, chargeAndDecline, func(k *callkernel.Kernel) {
+		charge.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.Result[int, int]) error {
+			_, err := refund.Call(ctx, tx, 1)
+			return err
+		})
+	})
+	kerneltest.Call(parent, book, 1)
+	kerneltest.WaitUntil(t, "the warning ends with the error's code", log.hasMatch.Load)
+}

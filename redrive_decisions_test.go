@@ -86,50 +86,7 @@ func TestRedriveKeepsToleratedFailureWithTextOfCause(t *testing.T) {
 
 func TestRedriveRepeatsReturnedFailureThatEffectFollowed(t *testing.T) {
 	pay := newStepWithFallback(newChildStep(chargeUnreliably, "card", 1), newChildStep(refund, "notify", 2), selectPrimaryError)
-	hold, fee := newChildStep(holdTruck, "hold", 0), newChildStep(charge, "fee", 3)
-	declaration := newDeclaration(func(run *callkernel.Run) { run.DeclareRemovedStep("notify") })
-	t.Parallel()
-	for name, steps := range map[string][]step{"hold after the error": {pay, hold, fee}, "declared step after a hold": {declaration, hold, pay, fee}} {
-		t.Run(name, func(t *testing.T) { startFailingBooking(t, steps...).redriveAfterOutage(t).requireDone(t, 1, 3) })
-	}
-}
-
-func TestRedriveIsRefusedOnceIfErrorPathFollowsUndoneStep(t *testing.T) {
-	var isDeclared atomic.Bool
-	var attemptCount atomic.Int32
-	declaration := newDeclaration(func(run *callkernel.Run) {
-		if attemptCount.Add(1); isDeclared.Load() {
-			run.DeclareRemovedStep("notify")
-		}
-	})
-	pay := newStepWithFallback(newChildStep(chargeUnreliably, "card", 1), newChildStep(refund, "notify", 2), selectPrimaryError)
-	booking := startFailingBooking(t, declaration, newChildStep(holdTruck, "hold", 0), pay, newChildStep(charge, "fee", 3)).redriveAfterOutage(t)
-	_, err := book.Wait(t.Context(), booking.parent.Kernel, booking.id)
-	require.ErrorIs(t, err, callkernel.ErrRedriveRefused)
-	require.ErrorContains(t, err, `["notify"]`)
-	require.EqualValues(t, 1, attemptCount.Load())
-
-	status := booking.parent.WaitForStatus(booking.redriveAfterOutage(t).id, func(status callkernel.Status) bool {
-		return status.State.IsFinal() || errors.Is(status.Err, callkernel.ErrSuspended)
-	})
-	require.ErrorContains(t, status.Err, `saved step "notify"`)
-	isDeclared.Store(true)
-	booking.requireDone(t, 1, 3)
-}
-
-func TestRedriveIsNotRefusedForErrorPathThatRetryHasLeft(t *testing.T) {
-	quote := func(ctx context.Context, run *callkernel.Run) error {
-		_, err := callkernel.Do(ctx, run, "quote", func(context.Context) (int, error) {
-			if run.Info().Attempt == 1 {
-				return 0, errTransient
-			}
-			return 0, nil
-		})
-		return err
-	}
-	alertedQuote := newStepWithFallback(quote, newChildStep(refund, "notify", 2), selectPrimaryError)
-	startFailingBooking(t, newChildStep(holdTruck, "hold", 0), alertedQuote, newChildStep(chargeUnreliably, "card", 1)).
-		redriveAfterOutage(t).requireDone(t, 1)
+	startFailingBooking(t, newChildStep(holdTruck, "hold", 0), pay, newChildStep(charge, "fee", 3)).redriveAfterOutage(t).requireDone(t, 1, 3)
 }
 
 func TestRedriveRepeatsFailureWhoseFallbackHadNoEffect(t *testing.T) {

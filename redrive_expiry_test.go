@@ -1,6 +1,7 @@
 package callkernel_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -164,4 +165,56 @@ func TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention(t *testing.
 	})
 	_, err = reserve.WaitAt(s.ctx, s.nodes[0], s.redriveCall(id))
 	require.NoError(t, err)
+}
+
+func TestForcedRedriveThatNeverStartedNeedsForceAgain(t *testing.T) {
+	callkerneltest.Run(t, callkerneltest.Options{Seeds: 1, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		decline, executionCount := declineOnce(), 0
+		instance := sim.AddInstance("payments-1", "payments", func(_ context.Context, k *callkernel.Kernel) error {
+			charge.Handle(k, func(ctx context.Context, run *callkernel.Run, _ int) (intCommit, error) {
+				_, err := callkernel.Do(ctx, run, "charge", func(context.Context) (bool, error) {
+					executionCount++
+					return true, nil
+				})
+				return nil, errors.Join(err, decline())
+			})
+			release.Handle(k, func(ctx context.Context, run *callkernel.Run, _ int) (intCommit, error) {
+				return nil, run.Sleep(ctx, "block-ordering-key", time.Minute)
+			})
+			return nil
+		})
+		sim.Start()
+		require.NoError(t, instance.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+			orderingKey := callkernel.WithOrderingKey("customer")
+			var id, blockerID callkernel.CallID
+			require.NoError(t, k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+				if id, err = charge.Call(ctx, tx, 1, orderingKey, callkernel.WithTimeout(10*time.Second)); err == nil {
+					blockerID, err = release.Call(ctx, tx, 1, orderingKey)
+				}
+				return err
+			}))
+			_, err := charge.Wait(ctx, k, id)
+			require.ErrorIs(t, err, errDeclined)
+			redriveAndWait := func(force bool) error {
+				if err := k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+					newID, err := tx.Redrive(ctx, id, callkernel.RedriveOptions{Force: force})
+					id = cmp.Or(newID, id)
+					return err
+				}); err != nil {
+					return err
+				}
+				_, err := charge.Wait(ctx, k, id)
+				return err
+			}
+			for range 2 {
+				require.ErrorIs(t, redriveAndWait(true), callkernel.ErrDeadlineExceeded)
+			}
+			_, err = release.Wait(ctx, k, blockerID)
+			require.NoError(t, err)
+			require.ErrorContains(t, redriveAndWait(false), "--force")
+			require.Equal(t, 1, executionCount)
+			return redriveAndWait(true)
+		}))
+		require.Equal(t, 2, executionCount)
+	})
 }

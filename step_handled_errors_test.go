@@ -198,7 +198,6 @@ func TestRedriveAfterOnAbortEndsDespiteErrorPath(t *testing.T) {
 				})
 			})
 			startNode(parent, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
-				run.DeclareRemovedStep("notify")
 				_, joined := callkernel.Do(ctx, run, "reserve", func(context.Context) (int, error) { return 0, nil })
 				for index, method := range test.methods {
 					_, err := method.RunChild(ctx, run, fmt.Sprint("item-", index), index)

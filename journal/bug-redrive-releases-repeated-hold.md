@@ -1,8 +1,9 @@
-# A re-drive that replayed a returned error repeated its cleanup and succeeded
+# A re-drive that replays a returned error repeats its cleanup and succeeds (open)
 
 - **Found by:** a maintainer, while fixing the finds of the model tester `retries`.
-- **Symptom:** After an error, a handler releases a compensated hold itself, without a step or a call, and then runs a step. Its re-drive held, released and was done.
-- **Cause:** Since 123614cd, the re-drive replayed the error to [check its branch](bug-collected-error-hides-changed-branch.md). The kernel cannot see the release.
+- **Symptom:** After an error, a handler releases a compensated hold itself, without a step or a call, and then runs a step. Its re-drive holds, releases and is done.
+  Any other deferred retry, such as that of collected errors, also repeats such code. 0579392 does not.
+- **Cause:** Since 123614cd, the re-drive replays the error to [check its branch](bug-collected-error-hides-changed-branch.md). The kernel cannot see the release.
   These handlers leave the same failed run: an undone hold, the error of a step, a done child, and that error as the cause.
 
   | After `held := hold()` and `err := card()` | Needs |
@@ -19,13 +20,10 @@
   | Always replay it | Fail | Pass |
   | Never replay it, and require the child | Fail, since the re-drive is suspended | Pass |
 
-  The third rule alone suspends the first handler only after its hold and charge, and charges the fourth twice.
-- **Fix:** The takeover refuses the re-drive before the handler starts, if a standing effect follows an undone step and was reached only after a returned error
-  whose operation has not succeeded since. The refusal names those steps. A re-drive of the refused call follows the third rule. A step that the failing run
-  declared with `DeclareRemovedStep` causes no refusal.
-- **Cost:** All four handlers are refused once, although 0579392 re-drives them. The third then needs only a second re-drive. The first two need a deploy with
-  `DeclareRemovedStep`, or `--force`, which repeats the standing steps. The fourth, which `docs/redrive.md` forbids, charges twice if it is re-driven against the refusal's advice.
-  A refused child fails its parent's re-drive, which has by then repeated its own undone steps. Runs that failed before format 7 are not checked.
-- **Limit:** [Collected errors](bug-collected-errors-release-hold.md) are still replayed.
-- **Test:** `TestRedriveIsRefusedOnceIfErrorPathFollowsUndoneStep` fails without the refusal.
-  `testdata/bugs/retries/redrive-releases-repeated-hold` follows the refusal's advice.
+  The third rule gives no wrong answer, but also suspends the first handler, whose re-drive 0579392 documents.
+- **Rejected without a trial:** Skipping the replay if the hold returns its earlier result would pass the script. It would not help a hold that returns a new id,
+  and would charge the fourth handler twice: `TestMinimalProgramsKeepOnePath/handled_error_joined_with_a_plain_one_after_a_hold` fails without the replay.
+- **Decision:** The replay stays, because a second charge is worse. It is [omitted where a cleanup is likely or visible](bug-redrive-repeats-cleanup-then-succeeds.md).
+- **Failed attempt:** 71ddb16c refused the first re-drive of all four handlers, and applied the third rule to the next one. It passed this case, and was undone for four regressions:
+  [a parent took its fallback](bug-refused-child-selects-fallback.md) and [a repeated command overrode the refusal](bug-repeated-redrive-overrides-refusal.md), which both paid twice,
+  [a signal was lost](bug-refused-redrive-drops-signal.md), and [a declared alert was refused](bug-declared-alert-is-refused-after-deadline.md).

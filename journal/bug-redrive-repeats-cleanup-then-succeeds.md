@@ -4,5 +4,5 @@
 - **Symptom:** A method with `OnAbort` reserved in a `Do`, and released outside a step after an error. Its re-drive reserved, released, charged and was done.
 - **Cause:** Since 123614cd, a re-drive replayed the old error to check the branch after a repeated step, and so ran the cleanup.
 - **Fix:** That check is omitted after a `Do` that `OnAbort` undoes, and if the error path makes a call outside steps.
-- **Cost:** Such a re-drive [could change its branch](bug-aborted-step-hides-changed-branch.md). [A refusal](bug-redrive-releases-repeated-hold.md) has since replaced the check.
+- **Cost:** Such a re-drive [can change its branch](bug-aborted-step-hides-changed-branch.md), as in 0579392. The check [remains after `OnCompensate`](bug-redrive-releases-repeated-hold.md).
 - **Test:** `TestRedriveAfterOnAbortEndsDespiteErrorPath`, case `one error`.

@@ -28,7 +28,7 @@ func newCancelCommand(c *cli) *cobra.Command {
 		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
 is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.
 A child is cancelled once its selected ancestors have ended, and "skipped" if they do not within half of --timeout.
-It skips compensations, such as the refunds that an earlier cancel has caused. Only an id cancels one.`,
+A filter skips compensations, and the calls that OnResult has made after a cancel request, such as refunds. Only an id cancels one.`,
 		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",
 		Args:    flags.validateArgs,
 		RunE: c.runChange(func(ctx context.Context, s *session, args []string) error {
@@ -75,7 +75,7 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 	var compensationCount atomic.Int64
 	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (calls []*plannedCall, _ error) {
 		err := visitRecords(ctx, caller, filter, func(call adminapi.Record) {
-			if call.IsCompensation {
+			if call.IsCompensation || call.FollowsCancel {
 				compensationCount.Add(1)
 			} else {
 				calls = append(calls, newPlannedCall(&call))
@@ -88,7 +88,7 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 		plan.selectedCalls = append(plan.selectedCalls, reply.Result...)
 	}
 	if count := compensationCount.Load(); count > 0 {
-		s.printNotice("compensations that match the filter and were skipped: %d. Only an id cancels one.", count)
+		s.printNotice("compensations, and calls of OnResult after a cancel request, that match the filter and were skipped: %d. Only an id cancels one.", count)
 	}
 	return f.executePlan(ctx, plan)
 }

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestOnlyItsIDCancelsCompensation(t *testing.T) {
@@ -23,4 +26,32 @@ func TestOnlyItsIDCancelsCompensation(t *testing.T) {
 	require.False(t, d.booking.GetStatus(refunds[0]).CancelRequested)
 	d.runCLI(0, "cancel", refunds[0].String())
 	d.booking.WaitForState(refunds[0], callkernel.StateCancelled)
+}
+
+func TestCancelByFilterSkipsCallFromResultHookOfCancelledCall(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "web-1", "booking-1", "payments-1")
+	d.web = d.Nodes[0]
+	d.web.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		bookMethod.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.Result[string, string]) error {
+			_, err := refundMethod.Call(ctx, tx, "", callkernel.WithDelay(time.Hour))
+			return err
+		})
+	}
+	d.Start()
+	d.web.WaitForState(kerneltest.Call(d.web, bookMethod, "block", callkernel.WithTimeout(time.Millisecond)), callkernel.StateCancelled)
+	fallbackIDs := d.listCallIDs("--method=payments.refund")
+	require.Len(t, fallbackIDs, 1)
+	id := kerneltest.Call(d.web, bookMethod, "block", callkernel.WithDelay(time.Hour))
+	d.runCLI(0, "cancel", "--state=open", "--yes")
+	d.web.WaitForState(id, callkernel.StateCancelled)
+	d.web.WaitForState(fallbackIDs[0], callkernel.StateCancelled)
+	refundIDs := d.listCallIDs("--method=payments.refund", "--state=open")
+	require.Len(t, refundIDs, 1)
+
+	assert.Contains(t, d.runCLI(0, "cancel", "--state=open", "--yes").stderr, "were skipped: 1")
+	require.False(t, d.web.GetStatus(refundIDs[0]).CancelRequested)
+	d.runCLI(0, "cancel", refundIDs[0].String())
+	d.web.WaitForState(refundIDs[0], callkernel.StateCancelled)
 }

@@ -61,6 +61,8 @@ type Record struct {
 	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. Compensates is the hook's call.
 	IsCompensation bool        `json:"compensation,omitzero"`
 	Compensates    base.CallID `json:"compensates,omitzero"`
+	// FollowsCancel marks a call that OnResult has made after a cancel request, such as a refund.
+	FollowsCancel bool `json:"follows_cancel,omitzero"`
 
 	Labels         map[string]string `json:"labels,omitzero"`
 	RoutingKey     string            `json:"routing_key,omitzero"`

@@ -24,6 +24,8 @@ type jobContext struct {
 	isCompensation bool
 	// abortsFailedRun says that the function is the abort hook of a run that a re-drive can continue.
 	abortsFailedRun bool
+	// followsCancel is CallOptions.FollowsCancel of the calls of the function.
+	followsCancel bool
 	// compensates is CallOptions.Compensates of the call of a hook.
 	compensates base.CallID
 	// mayRepeat becomes protocol.Draft.MayRepeat of every transaction with this context.
@@ -49,6 +51,7 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
 		ctx.compensates, ctx.mayRepeat, ctx.originShard = options.Compensates, job.Call.Inherited, job.Call.OriginShard
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
+		ctx.followsCancel = options.FollowsCancel || job.Call.CancelCode == base.CodeCancelled
 	}
 	return ctx
 }
@@ -99,7 +102,7 @@ func IsAwaitedByRedrive(ctx context.Context, owner string) bool {
 // getDraftOrigin returns zero unless ctx belongs to a handler or hook of this instance.
 func (e *Engine) getDraftOrigin(ctx context.Context) protocol.DraftOrigin {
 	if job, ok := ctx.Value(jobContextKey{}).(*jobContext); ok && job.instance == e.options.Self.Name {
-		return protocol.DraftOrigin{Method: job.method, Shard: job.originShard}
+		return protocol.DraftOrigin{Method: job.method, Shard: job.originShard, FollowsCancel: job.followsCancel}
 	}
 	return protocol.DraftOrigin{}
 }

@@ -55,7 +55,7 @@ func (r *Run) finishAttempt(response []byte, handlerErr error, failure handlerFa
 		return
 	}
 	if isFinal {
-		machine.NoteErrorPath(r.attempt, retries.ListDeclaredErrorPath())
+		retries = retries.KeepErrorsAfterUndoneSteps(mayHaveEffect, func(key record.StepKey) bool { return machine.MayUndoStep(r.attempt, key) })
 		replayedPath, _ := retries.SplitEffects()
 		machine.DeferRetries(r.attempt, retries.ListDeferredErrors())
 		machine.NoteReplayedPath(r.attempt, append(retries.ListErrorsBeforeUnsavedWork(), replayedPath...))

@@ -39,7 +39,7 @@ func (q *query) convertCall(call *record.CallRecord) adminapi.Record {
 		Attempt: call.Attempt, Progress: call.Progress, Error: call.Error,
 		CancelRequested: call.IsCancelRequested(), Detached: call.GetOptions().Detached,
 		IsCompensation: call.GetOptions().IsCompensation, Compensates: call.GetOptions().Compensates,
-		OrderingKey: call.GetOptions().OrderingKey, IsRoot: call.GetOptions().Parent == 0,
+		OrderingKey: call.GetOptions().OrderingKey, IsRoot: call.GetOptions().Parent == 0, FollowsCancel: call.GetOptions().FollowsCancel,
 	}
 	if options := call.Options; options != nil {
 		stored.Labels, stored.RoutingKey, stored.IdempotencyKey = maps.Clone(options.Labels), options.RoutingKey, options.IdempotencyKey

@@ -27,11 +27,6 @@ func (m *Machine) NoteReplayedPath(a *Attempt, keys []record.StepKey) {
 	m.updateSteps(a, keys, func(step *record.Step) { step.IsOnReplayedPath, step.IsOnErrorPath = true, false })
 }
 
-// NoteErrorPath sets Step.IsOnErrorPath in the steps keys, unless they have IsOnReplayedPath.
-func (m *Machine) NoteErrorPath(a *Attempt, keys []record.StepKey) {
-	m.updateSteps(a, keys, func(step *record.Step) { step.IsOnErrorPath = !step.IsOnReplayedPath })
-}
-
 // MayUndoStep reports whether a hook gets to undo the step key if the run of a fails. It is false before record.DecisionFormat.
 func (m *Machine) MayUndoStep(a *Attempt, key record.StepKey) bool {
 	if key.Kind != record.ChildStep || !m.hasFormat(record.DecisionFormat) {

@@ -38,6 +38,8 @@ type Draft struct {
 type DraftOrigin struct {
 	Method base.MethodName
 	Shard  record.OptionalShard
+	// FollowsCancel becomes CallOptions.FollowsCancel of its calls.
+	FollowsCancel bool
 }
 
 // Reset empties d for another function.
@@ -143,6 +145,10 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 		c.RequiresResultHook, c.SubmitterBuild = request.RequiresResultHook, request.SubmitterBuild
 		if draft.Origin.Shard.IsSet && !m.hasFixedShards() {
 			c.OriginShard = draft.Origin.Shard
+		}
+		if draft.Origin.FollowsCancel {
+			c.Options = cmp.Or(c.Options, &record.CallOptions{})
+			c.Options.FollowsCancel = true
 		}
 	}
 	draft.calls = append(draft.calls, c)

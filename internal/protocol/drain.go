@@ -133,7 +133,11 @@ func (m *Machine) checkWorkFinished() error {
 		for _, q := range m.backlog.ListQueues() {
 			callCount += q.CountCalls()
 		}
-		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d", m.countRuns(), callCount)
+		note := ""
+		if m.countRuns() > 0 {
+			note = "; a finished run counts as open until its caller has acknowledged the result"
+		}
+		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d%s", m.countRuns(), callCount, note)
 	}
 	if deferred, isFound := m.findNextDeferredHook(); isFound {
 		return base.Errorf(base.CodeDraining, "call %s was submitted by another executable, which may have an OnResult hook for %s; "+

@@ -67,3 +67,15 @@ func TestRedriveOfResolvedChildNeedsItsSteps(t *testing.T) {
 	f.caller.machine.continueFailedCall(repeated, &resolved)
 	require.Equal(t, resolved.ID, repeated.Options.Origin)
 }
+
+func TestChildOfFormat6KeepsWaitingForFailedResultHook(t *testing.T) {
+	f := newEditFixture()
+	m, child := f.caller.machine, f.call
+	m.formatVersion, child.RequiresResultHook, child.Options = undo.NewValue(record.SummaryFormat), false, &record.CallOptions{Parent: 1}
+	child.ResultPending = true
+	m.failHook(&child.task, base.Errorf(base.CodeInvalidArgument, "the hook has failed"))
+	for range 3 {
+		m.handleMissingFunction(&child.task, ResultHook)
+		require.True(t, child.ResultPending)
+	}
+}

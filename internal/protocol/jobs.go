@@ -221,7 +221,7 @@ func (m *Machine) reportCompensationCall(c *call) {
 		m.events[eventCompensationFailed]++
 		m.log.logger.Error("a compensation has failed permanently", "method", c.Method.String(), "call", c.ID, "code", c.Error.Code)
 	case !c.State.IsFinal():
-		m.Warn("a compensation is still open after an error", "method", c.Method.String(), "call", c.ID, "error", c.Error)
+		m.Warn("a compensation is still open after an error", "method", c.Method.String(), "call", c.ID, "code", c.Error.Code)
 	}
 }
 

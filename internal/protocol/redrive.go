@@ -57,7 +57,7 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	c := draft.findCall(id)
 	c.Options = cmp.Or(c.Options, &record.CallOptions{})
 	c.Shard, c.Options.Redrives = failed.Shard, failed.ID // A call of an earlier format has a shard without its key.
-	c.OriginShard = failed.OriginShard
+	c.OriginShard, c.Options.FollowsCancel = failed.OriginShard, options.FollowsCancel
 	if repeated.IdempotencyKey = options.IdempotencyKey; failed.HasStoredOwner() {
 		repeated.RecordOwner() // The re-drive has no fingerprint, which may be all that shows the owner of the failed call.
 	}
@@ -87,6 +87,8 @@ func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request Redri
 		return "its caller has asked to cancel it" + override
 	case failed.Error != nil && failed.Error.Code == base.CodeResolved:
 		return "it was in doubt, so its steps are not known" + override
+	case m.mayBeUnstartedForcedRedrive(failed):
+		return "it has never started, and it or an earlier re-drive may have been forced, so that it continues no steps" + override
 	case m.mayPrecedeRecovery(failed):
 		return "this instance has lost commits, which may have re-driven it" + override
 	case failed.OriginShard.IsSet && failed.RequiresResultHook && !m.meta.Shards.Owned.Contains(int(failed.OriginShard.Shard)):
@@ -96,6 +98,30 @@ func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request Redri
 		return "the release of its callee keeps no steps of failed runs" + override
 	}
 	return ""
+}
+
+// mayBeUnstartedForcedRedrive reports whether the call leads to no steps, although a call that it re-drives may have had effects.
+func (m *Machine) mayBeUnstartedForcedRedrive(failed *record.CallRecord) bool {
+	if !getStepOrigin(failed).IsZero() {
+		return false
+	}
+	for options := failed.GetOptions(); options.Parent == 0 && !options.Redrives.IsZero(); {
+		earlier, err := m.ReadCall(&Draft{}, options.Redrives)
+		if err != nil || !getStepOrigin(&earlier).IsZero() || m.mayPrecedeRecovery(&earlier) {
+			return true
+		}
+		options = earlier.GetOptions()
+	}
+	return false
+}
+
+// getStepOrigin returns the CallOptions.Origin of a re-drive of failed, which is zero if that has neither started nor inherited steps.
+func getStepOrigin(failed *record.CallRecord) base.CallID {
+	origin := failed.GetOptions().Origin
+	if origin.IsZero() && (failed.Attempt > 0 || failed.MayHaveEffect()) {
+		return failed.ID
+	}
+	return origin
 }
 
 // lacksFailedSteps reports whether the call had started at a callee of wire version 2.
@@ -113,10 +139,7 @@ func (m *Machine) mayPrecedeRecovery(stored *record.CallRecord) bool {
 
 // continueFailedCall directs the drafted call c, which has options, to the steps that the runs of failed have left.
 func (m *Machine) continueFailedCall(c *call, failed *record.CallRecord) {
-	if c.Options.Origin = failed.GetOptions().Origin; c.Options.Origin.IsZero() && (failed.Attempt > 0 || failed.MayHaveEffect()) {
-		c.Options.Origin = failed.ID
-	}
-	if !c.Options.Origin.IsZero() {
+	if c.Options.Origin = getStepOrigin(failed); !c.Options.Origin.IsZero() {
 		m.directToSameCallee(c, failed)
 	}
 }

@@ -132,10 +132,7 @@ func (m *Machine) planTakeover(r *run) (*takeover, error) {
 			return nil, refuseRedrive("the callee of the child call %s has a release that keeps no steps of failed runs", child.ID)
 		}
 	}
-	if err := m.checkCauseIsKnown(plan); err != nil {
-		return nil, err
-	}
-	return plan, m.checkErrorPath(plan)
+	return plan, m.checkCauseIsKnown(plan)
 }
 
 // traceCompensations searches for an ordering key through which the compensations of the failed call id wait for its re-drive r.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -26,7 +27,10 @@ var requiredCompensateHook = record.Execution{Failures: 2}
 // mayHaveOnlyHookMarker reports whether c.Hook.Failures may come from requiredCompensateHook, and from the waits of 0579392 that it has caused.
 // That release also waits for OnResult if the child finishes before Start.
 func (c *call) mayHaveOnlyHookMarker() bool {
-	return c.Hook == requiredCompensateHook || c.GetOptions().Parent != 0 && c.Hook.LastError != nil && c.Hook.LastError.Code == base.CodeUnknownMethod
+	lastErr := c.Hook.LastError
+	isWaitOfEarlierRelease := lastErr != nil && lastErr.Code == base.CodeUnknownMethod &&
+		strings.HasSuffix(lastErr.Message, " has no hook for "+c.Method.String()) // This release appends advice.
+	return c.Hook == requiredCompensateHook || c.GetOptions().Parent != 0 && isWaitOfEarlierRelease
 }
 
 // recordCallHooks adds the hooks of this release to c, which must be under edit.

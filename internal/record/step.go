@@ -75,11 +75,10 @@ type Step struct {
 	// ErrorStep or FailureStep, it marks an error that a failed run returned, and that a re-drive retries only if it returns it too.
 	// In a ValueStep, it says that its replay has to send a SentSignalStep again.
 	IsDeferred bool
-	// IsOnErrorPath says that an earlier run saved the step between an error and the return of that error. A failing run sets it
-	// in such a step that its handler declares as removed.
+	// IsOnErrorPath says that an earlier run saved the step between an error and the return of that error.
 	IsOnErrorPath bool
 	// IsOnReplayedPath says that an attempt has reached the step without an error that is retried, even if such an error encloses it.
-	// A refused re-drive sets it in the steps that the next one has to reach. For an ErrorStep or FailureStep, see PrecedesUnsavedWork.
+	// For an ErrorStep or FailureStep, see PrecedesUnsavedWork.
 	IsOnReplayedPath bool
 }
 

@@ -78,12 +78,17 @@ func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) b
 }
 
 // hasSameBuild reports whether one executable saved both steps. Release 0579392 stores no Build in an ErrorStep such as tried,
-// so another step of its process supplies that.
+// so another step of its process supplies that. Nor does it store one in a Do, which may be tried under another name if a later
+// process has saved it. The ErrorStep of a takeover has no SavedAt.
 func (h *History) hasSameBuild(tried, saved *SavedStep) bool {
-	if tried.Build != 0 || saved.Build == 0 {
+	switch {
+	case tried.Build != 0:
 		return tried.Build == saved.Build
+	case saved.Build == 0:
+		return tried.Epoch == saved.Epoch || tried.SavedAt == 0 || tried.SavedAt >= saved.SavedAt
+	default:
+		return h.builds[tried.Epoch] == saved.Build
 	}
-	return h.builds[tried.Epoch] == saved.Build
 }
 
 // describeOmission says why the handler has omitted a step with MustReplay.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -73,4 +74,17 @@ func TestErrorKeepsUnexportedFieldsOfItsElements(t *testing.T) {
 	var found *itemsError
 	require.ErrorAs(t, NewHistory(nil, 1, 1, new(recordingHost)).FailOperation(record.StepKey{Kind: record.ValueStep, Name: "charge"}, original), &found)
 	require.Equal(t, original, found)
+}
+
+func TestRenameIsSuspectedAmongStepsWithoutBuild(t *testing.T) {
+	charge := record.StepKey{Kind: record.ValueStep, Name: "charge"}
+	checkCharge := func(failedAt base.WallTime, savedEpoch base.Epoch) error {
+		return NewHistory([]record.Step{
+			{StepKey: record.GetErrorKey(charge), Epoch: 1, SavedAt: failedAt},
+			{StepKey: record.StepKey{Kind: record.ValueStep, Name: "charge-deposit"}, Epoch: savedEpoch, SavedAt: 20},
+		}, 3, 3, nil).CheckNewEffect(charge, nil)
+	}
+	require.ErrorContains(t, checkCharge(10, 2), `may repeat the saved step "charge-deposit"`)
+	require.NoError(t, checkCharge(10, 1), "one process had both steps")
+	require.NoError(t, checkCharge(30, 2), "the step was tried while the other one existed")
 }

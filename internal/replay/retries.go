@@ -163,10 +163,20 @@ func (r Retries) KeepHandledErrors(mayHaveEffect func(record.StepKey) bool) (_ R
 	return kept, r.effects[index].Name
 }
 
-// ListDeclaredErrorPath returns the effects that follow a retried error, and that the handler declares as removed.
-func (r Retries) ListDeclaredErrorPath() []record.StepKey {
-	_, errorPath := r.SplitEffects()
-	return slices.DeleteFunc(slices.Clone(errorPath), func(key record.StepKey) bool { return !r.isRemoved[key.Name] })
+// KeepErrorsAfterUndoneSteps defers each error of a failing run that is followed by an effect, if a hook may undo a step before that effect.
+// The re-drive gets the error again, so it can omit the effect only because the repeated step has selected another branch.
+// It defers nothing after a Do that OnAbort undoes, or before a call outside steps: the error path could release the repeated step.
+func (r Retries) KeepErrorsAfterUndoneSteps(mayHaveEffect, mayBeUndone func(record.StepKey) bool) Retries {
+	index := r.findLastEffect(len(r.effects), func(key record.StepKey) bool { return key != unsavedEffect && mayHaveEffect(key) })
+	if index < 0 || !slices.ContainsFunc(r.effects[:index], mayBeUndone) {
+		return r
+	}
+	isAborted := func(key record.StepKey) bool { return key.Kind == record.ValueStep && mayBeUndone(key) }
+	if before, errorPath := r.effects[:index], r.effects[r.countEffectsBefore(r.retries):]; slices.ContainsFunc(before, isAborted) ||
+		slices.Contains(errorPath, unsavedEffect) {
+		return r
+	}
+	return r.deferRetries(func(listed retry) bool { return listed.effectCount <= index && listed.isReplayable() })
 }
 
 // SelectDeferredRetries returns the retries that an earlier run has left to this one, and whether there are any.

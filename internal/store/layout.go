@@ -299,7 +299,7 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	hasTerms, isRedrive := options.RoutingKey != "" || options.IdempotencyKey != "" || len(options.Labels) > 0, !options.Redrives.IsZero()
 	hasFingerprint, hasFieldHashes := options.Fingerprint != 0, len(options.FieldHashes) > 0
 	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall, &hasTerms, &isRedrive, &hasFingerprint,
-		&hasFieldHashes, &options.IsAwaitedByRedrive)
+		&hasFieldHashes, &options.IsAwaitedByRedrive, &options.FollowsCancel)
 	if hasFieldHashes {
 		c.Bytes(&options.FieldHashes)
 	}

@@ -54,8 +54,6 @@ type trial struct {
 	hasFailed map[string]bool
 	// mayChangeBranch says that a re-drive has reached a carrierNode.
 	mayChangeBranch bool
-	// refusalCount counts the re-drives that were refused because of steps between an error and its return.
-	refusalCount int
 }
 
 // TestSurvivingEffectsBelongToOnePath logs how often a trial ended with a suspension or a refusal instead.
@@ -214,13 +212,8 @@ func (r *trial) runProgram(program node) (outcome string) {
 		id, err = flow.Call(ctx, tx, request{r.number, program}, callkernel.WithIdempotencyKey(fmt.Sprint("trial-", r.number)))
 		return err
 	})
-	for outcome = r.waitForOutcome(id, &path); outcome == "failed" || outcome == "ambiguous"; outcome = r.waitForOutcome(id, &path) {
-		if outcome == "failed" {
-			r.redriveCount++
-		} else if r.refusalCount++; containsNode(program, func(current node) bool { return current.ReturnsHandledError }) {
-			break // The refusal advises against a further re-drive after a fallback.
-		}
-		require.LessOrEqual(r.t, r.refusalCount, r.redriveCount*(maxDepth+1), "trial %d keeps being refused: %+v", r.number, program)
+	for outcome = r.waitForOutcome(id, &path); outcome == "failed"; outcome = r.waitForOutcome(id, &path) {
+		r.redriveCount++
 		require.LessOrEqual(r.t, r.redriveCount, outageCount, "trial %d fails without an outage: %+v", r.number, program)
 		failedID := id
 		r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) (err error) {
@@ -236,9 +229,7 @@ func (r *trial) runProgram(program node) (outcome string) {
 	require.Subset(r.t, names, path)
 	conflicts := listBranchConflicts(program, names)
 	require.True(r.t, len(conflicts) == 0 || program.ReturnsHandledError, "trial %d ran both branches of %+v: %v", r.number, conflicts, names)
-	omitsAlert := r.refusalCount > 0 && containsNode(program, func(current node) bool { return current.Kind == notifyNode || current.Kind == alertNode })
-	require.True(r.t, outcome == "done" || outcome == "ambiguous" || outcome == "suspended" && omitsAlert || r.releases != nil || r.mayChangeBranch,
-		"trial %d is %s without a deploy: %+v", r.number, outcome, program)
+	require.True(r.t, outcome == "done" || r.releases != nil || r.mayChangeBranch, "trial %d is %s without a deploy: %+v", r.number, outcome, program)
 	r.runTransaction(func(ctx context.Context, tx *callkernel.Tx) error {
 		_, err := tx.Cancel(ctx, id)
 		return err
@@ -251,11 +242,6 @@ func (r *trial) runProgram(program node) (outcome string) {
 		return "both branches"
 	}
 	return outcome
-}
-
-func containsNode(current node, matches func(node) bool) bool {
-	containsMatch := func(nested node) bool { return containsNode(nested, matches) }
-	return matches(current) || slices.ContainsFunc(slices.Concat(current.First, current.Second), containsMatch)
 }
 
 func (r *trial) runTransaction(function callkernel.TxFunc) {
@@ -276,8 +262,6 @@ func (r *trial) waitForOutcome(id callkernel.CallID, path *[]string) (outcome st
 			})
 			stats, statsErr := k.GetStats(ctx)
 			switch *path = result.Response; {
-			case errors.Is(result.Err, callkernel.ErrRedriveRefused) && strings.Contains(result.Err.Error(), "between an error and its return"):
-				outcome = "ambiguous"
 			case errors.Is(result.Err, callkernel.ErrRedriveRefused):
 				outcome = "refused"
 			case result.State.IsFinal():

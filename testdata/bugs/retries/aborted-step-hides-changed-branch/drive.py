@@ -8,9 +8,7 @@ def execute_case(cluster):
     cluster.set_flag("outage")
     cluster.require_state(call_id := cluster.submit_booking("b1", detail="carrier"), "failed")
     cluster.set_flag("outage", False)
-    print("re-drive:", status := cluster.wait_for_result(call_id := cluster.redrive_call(call_id), 15))
-    if "redrive_refused" in status["error"]:
-        print("second re-drive:", cluster.wait_for_result(cluster.redrive_call(call_id), 15))
+    print("re-drive:", cluster.wait_for_result(cluster.redrive_call(call_id), 15))
     return ["truck"], cluster.list_effects("payments", "b1")
 
 

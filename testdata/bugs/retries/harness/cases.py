@@ -23,17 +23,12 @@ def build_refund_case(variant):
 
 
 def build_redrive_case(variant):
-    """A variant that notifies may be refused before any effect. The case then follows the advice of the refusal."""
     def execute_case(cluster):
         cluster.set_flag("outage-card")
         call_id = cluster.submit_booking("b1", detail=variant)
         cluster.require_state(call_id, "failed")
         cluster.set_flag("outage-card", False)
-        status = cluster.wait_for_result(redrive_id := cluster.redrive_call(call_id), 10)
-        if "notify" in variant and "DeclareRemovedStep" in status["error"] and status["state"] == "failed" and read_ledger().count("reserve") == 1:
-            print(status, flush=True)
-            cluster.set_flag("declared")
-            status = cluster.wait_for_result(cluster.redrive_call(redrive_id), 10)
+        status = cluster.wait_for_result(cluster.redrive_call(call_id), 10)
         print(status, read_ledger(), cluster.list_effects("payments", "b1"), flush=True)
         os.system("grep -h suspended booking-*.log")
         return ("done", "reserve"), (status["state"], [effect for effect in read_ledger() if effect != "alert"][-1])

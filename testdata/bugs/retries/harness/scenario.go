@@ -245,9 +245,6 @@ func (h handlers) bookTruck(ctx context.Context, run *ck.Run, request Request) e
 
 func registerLongHandler(k *ck.Kernel, method *ck.Method[Request, string], effect string, handler func(context.Context, *ck.Run, Request) error) {
 	method.Handle(k, func(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
-		if isFlagSet("declared") {
-			run.DeclareRemovedStep("notify")
-		}
 		if err := handler(ctx, run, request); err != nil {
 			_ = os.WriteFile("error-"+effect+"-"+request.Booking, fmt.Appendf(nil, "attempt %d: %v", run.Info().Attempt, err), 0o600)
 			return nil, err
