@@ -113,7 +113,8 @@ func WithStartTime(start time.Time) CallOption {
 
 // WithDeadline cancels the call at deadline. As with any cancel, the callee decides: the call ends
 // cancelled with [ErrDeadlineExceeded] unless it has finished first. The callee gets the time that is
-// left, so it also stops the call while the caller is down, whatever its own clock shows.
+// left, so it also stops the call while the caller is down. After a restart or failover of either side, a
+// wall clock that is ahead can cancel the call early.
 func WithDeadline(deadline time.Time) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Deadline = protocol.NewAbsoluteTime(deadline)

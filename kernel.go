@@ -96,7 +96,8 @@ func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 // A violation, like any error, discards everything that fn did.
 //
 // It has no size limit, and needs little memory on any replica. The instance commits nothing else meanwhile, so call
-// Migrate before [Kernel.Start]. If fn changes no table and no row, the check is skipped.
+// Migrate before [Kernel.Start]. If fn changes no table and no row, the check is skipped. Under [OpenNode], fn is
+// rolled back and repeated later if it runs no SQL for 20 s during a deploy, or for 10 minutes otherwise.
 func (k *Kernel) Migrate(ctx context.Context, fn TxFunc) error {
 	return k.engine.Migrate(ctx, adaptTxFunc(fn))
 }

@@ -77,7 +77,8 @@ func WithAttemptTimeout(timeout time.Duration) HandlerOption {
 
 // WithConcurrencyLimit bounds the attempts of a long handler that work at once on one instance. An
 // attempt does not count while it sleeps, or waits in [Child.Wait], [Method.Wait], [Kernel.WaitCancel] or
-// [Kernel.WatchStatus] with a context that is derived from the handler's. Default: 4,096.
+// [Kernel.WatchStatus] with a context that is derived from the handler's. Waits through a [Node] keep up to half of
+// the slots. An attempt needs a free slot after a wait, so it must hold no lock that other attempts need. Default: 4,096.
 func WithConcurrencyLimit(limit int) HandlerOption {
 	return func(policy *protocol.Policy) { policy.ConcurrencyLimit = limit }
 }

@@ -7,7 +7,7 @@
 **Fix.** The new instance may have confirmed commits, so it still wins. The backup is kept as `.unused`, and its node reports a problem with the steps that use it.
 The CLI also reads a recovery report of any size; no test covers that.
 
-**Not changed.** `backup` of a stale follower does not say how old its data is. Its recovery reports what it lacks.
+The backup of a stale follower has [its own fix](bug-stale-follower-backup-looks-current.md).
 
 **Cost.** `status` fails until the node with the unused backup restarts.
 

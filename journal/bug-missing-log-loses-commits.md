@@ -6,8 +6,8 @@
 
 **Cause.** A file that matched its label was accepted, although it was not closed.
 
-**Fix.** Such a file forms a group only if its label is that of an interrupted conversion. The label of a new group looks the same until its first sync or
-close, so that period stays unprotected after a power loss.
+**Fix.** Such a file forms a group only if its label is that of an interrupted conversion. The label of a new group looked the same until its first sync or
+close, which has [its own fix](bug-new-group-without-log-loses-commits.md).
 
 **Cost.** A copy of a running replica needs `callkernel adopt`.
 

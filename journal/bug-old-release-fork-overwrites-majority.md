@@ -13,7 +13,7 @@
   A second one discarded replies after 2 s, and two runs of three lost the rows 13 s after the fork was recorded. Replies now last for 12 queries.
 - **Cost:** A voter that has missed a change of the voters installs the last piece of its snapshot a round trip later, or up to 3 s later if a connected
   voter does not answer. Its removal can wait for its next query. No format changed.
-- **Limits:** Nodes of 0579392 keep serving their fork, without the rows, until an operator chooses a history. The proof needs enough upgraded voters, such as
+- **Limits:** Nodes of 0579392 [keep serving their fork](bug-old-nodes-keep-serving-fork.md), without the rows, until an operator chooses a history. The proof needs enough upgraded voters, such as
   two of three, to answer each other. A voter whose partner stays silent for 3 s or more accepts the snapshot, and only the partner keeps the rows.
 - **Tests:** `TestForkWithLongerLogReplacesNoVoter/snapshot` fails without the fix. Its `removal` case passes either way. The case
   `remaining/old-release-fork-overwrites-majority` runs 0579392.

@@ -11,7 +11,7 @@ was read and nothing was run.
 | D25: the parts of one commit | Run twice | A migration of 250 MiB took the leader from 88 to at most 114 MiB, and followers to at most 45 MiB. Bounded |
 | D25: frames behind a stalled writer | Read | `backpressure` pauses reading at 16 MiB per engine. The multiplexer's buffers were not examined |
 | `MaxBacklogCalls` omits ordered and delayed calls | Run twice | As documented. They wait on disk: 100,000 delayed calls took the leader to 75 MiB, and 100,000 more with one ordering key to 88 MiB |
-| D26: a disk that is lost during `init` | Run, with 24 instances on three and five nodes | Confirmed, traced and [open](bug-disk-lost-during-init-blocks-formation.md) |
+| D26: a disk that is lost during `init` | Run, with 24 instances on three and five nodes | [Fixed](bug-disk-lost-during-init-blocks-formation.md), except for a [node that never returns](bug-founder-replaced-during-init-blocks-formation.md) |
 | D27, journal H10 and docs H11 | Run | `WatchStatus` is fixed. An [unrelated context](bug-unrelated-context-hides-wait-cycle.md) is open |
 | D27, journal H9 | Run | Confirmed and [open](bug-unlisted-holder-blocks-shard-move.md) |
 | D27, journal H11 | Read | A queued `Update` has no bound on its delay, but ends with its context |

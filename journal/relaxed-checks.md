@@ -522,7 +522,7 @@ An asterisk marks a change that its author had not declared.
 | `TestSurvivingEffectsBelongToOnePath` accepts a suspension after a re-drive has reached a `carrierNode` | Accepted. That node is new, its result really changes, and the effects are still checked |
 | \* `known/stalled-handshakes-block-peers` forces `init`, and ignores an error of a submission | As strict. Every call must still arrive within 10 s |
 | \* `TestBodyThatItsTypeCannotHoldIsRefused` lost the accepted inputs `2.50e7` and `null` for a number | The first is restored. The second is now refused on purpose |
-| \* `TestTimeArgumentComparesWithEveryStoredLayout` no longer requires that a scanned time equals its own row | **Looser.** That part of the fix was reverted, and [remains open](bug-c19-timestamp-comparison.md) |
+| \* `TestTimeArgumentComparesWithEveryStoredLayout` no longer requires that a scanned time equals its own row | **Looser.** That part of the fix was reverted, and [remains open](bug-time-equality-misses-current-timestamp.md) |
 | `empty-hook-makes-redrive-charge-twice` returns `ErrEffectKept` from its hook | Same assertion, and it follows the new advice as it did the old. A hook that undoes nothing and returns nil still makes a re-drive charge twice |
 | Two reproductions about retirement force `init`; `wrong-backup-displaces-right-one` lets the node refuse the wrong file | As strict. Their expected results are unchanged |
 | `late-service-confirms-empty-database` waits 8 s before the volumes are lost | **Looser.** The bug remains for a loss in the first seconds after a service is added |
@@ -632,3 +632,35 @@ It had written none of them, and judged from the diffs.
 | The new `TestStoppedNodeAsksForRepetition` (7cf01cfd) | Stricter, but it covers only `Shutdown`, and the removed branch of the handler was for a stop with any cause |
 | `docs/guarantees.md`: `ErrCommitUnknown` after a blocked disk (b617c8fe) | **Weaker**, and no wrong answer. Any commit that lasts 2 s beyond its context qualifies, also a slow one on a single copy |
 | `failOver` is extracted in `stalled_commit_test.go` (622e5ab7) | As strict |
+
+## Second reading of the restored safety checks
+
+A model that had written none of them read the replacements of 10b66906, e7d96e45, ec9e4091 and 86b1bd96. Only the first row has a run.
+
+| Check | Verdict | Still excused |
+|---|---|---|
+| `ErrReplicasNeeded` from `Shutdown` | Stricter than at 0579392, and **not as strict** as failing on every refusal, which would be wrong. With a node that always refuses, these many of seeds 1 to 20 failed: `signals` 7, `redrive` 6, `failover` 4, `operator` 11, `rollouts` 13, `lost-machines` 2 | Any refusal within 5 s of a fault on a node of the service, or beside a stopped, restarted or unready one. That was 508 refusals in those runs. Readiness is the library's own answer, so a bug in both would pass. A node from DNS without a spare, by design. `callkerneltest`, the testbed and the audit accept every refusal. The mutation list has no entry for this check |
+| The audit's old shard owner | Stricter, since it only adds a condition | The waiting run may have a routing key of another shard. A planned child counts as awaited while its parent is open |
+| The audit's deposed leader | As strict as the documents: 2 s. `overload` stops its process for four fifths of the time, and is no longer excused | The whole of a `pause`, `long_pause`, `majority_pause`, `clone` or `rollback` on that node, and 2 s more. The last two stop the process only while its disk is copied |
+| The audit's failed `recover` | Stricter. The peer's loss must have happened, and a kept result of a later call refutes it | The reported period is not compared with the time of that loss. After a start on an empty disk, any earlier loss of the peer suffices |
+| A loss during a shutdown, and a kill while a log is lost | Stricter. Both faults happen, and permit no lost commit | `force` for the rest of that seed, whatever causes a later stall. Three of four kills without a proof are omitted |
+| The rows of a leaderless instance; a node with a partial DNS answer | As strict as before they were loosened. Both exemptions are gone | Nothing |
+| `force` after a damaged part file, or "waits for entry" | Stricter, since each only adds a condition | Both conditions read the library's own problem text. A restart at any earlier time of the seed counts |
+| `corrupt` lookups | Stricter | Every lookup on a node whose disk has been damaged, for the rest of the run. In the testbed, also before that damage |
+
+The checks that were kept have second readers above, and were not read again.
+
+## Further checks that changed after a2f3810d
+
+The same reviewer judged these from their diffs.
+
+| Change | Verdict |
+|---|---|
+| A simulated process may exit with `disk_full` for a sibling's disk (579b6fde) | **Looser,** and right: `docs/replication.md` has that refusal. The error must name a sibling whose disk was full during that process. It does not require that the remaining nodes were no majority, so a needless refusal would pass |
+| `TestRestartedCallerEnforcesADeadlineThatItsCalleeHasNotReached` restarts the callee first (050e0308) | As strict. The former history was the bug, and a new test requires its opposite. The new history equals that of [an open bug](bug-caller-failover-expires-pending-call.md) for both nodes, so the test fixes that choice |
+| A follow-up of a keyed call need not run on the earlier callee (498f8612) | **Looser** in scenarios that move shards: the workload checks no instance for it there, also if its shard has not moved. The audit requires the shard's owner instead, and only in a run with a removal |
+| `TestSenderAdmissionServesSendersAndEndsRelease` replaces a test of the former rule | **Looser** in time: 10 instead of 5 times the longest wait. Stricter in its nine mixes and its bound on a sender's delay |
+| A stalled run executes its step once in 19 failures, instead of twice in 13 (96e69283) | Stricter. The second execution was the bug |
+| `TestRecordRepairsExactlyOneBlock` clears 16 bytes in two blocks; `TestEmptiedWALStopsWriter` needs `Adopt` | As strict. A new test requires the repair of the former input, and the same rows are still required |
+| `TestReplicaIsStaleUnlessItReceivesCommits` uses `WaitUntilCurrent` (d9b355b0) | Stricter. It has the same three states, and a paused node |
+| Two scripts end their partition after `force` (4eed5818) | As strict. The expectations are unchanged |
