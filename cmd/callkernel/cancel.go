@@ -54,7 +54,7 @@ func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string)
 	if err != nil {
 		return err
 	}
-	plan := &cancelPlan{session: s, outcomeDeadline: time.Now().Add(s.timeout / 2)}
+	plan := &cancelPlan{session: s, outcomeDeadline: time.Now().Add(s.timeout / 2), keepsOrder: true}
 	for index := range calls {
 		plan.selectedCalls = append(plan.selectedCalls, newPlannedCall(&calls[index].Record))
 	}

@@ -28,6 +28,8 @@ type plannedCall struct {
 
 	parentID base.CallID
 	queue    orderingQueue
+	// selectionIndex is the index of a selected call in cancelPlan.selectedCalls.
+	selectionIndex int
 	// isParentKnown is false until a lookup has found an ancestor, or a call that an earlier release has listed.
 	isParentKnown bool
 	// hasEnded can be newer than State. It is also set if no known instance stores the call.
@@ -57,6 +59,8 @@ type cancelPlan struct {
 	listingFailures []adminapi.Failure
 	// outcomeDeadline ends the wait for outcomes. If it is zero, no request waits.
 	outcomeDeadline time.Time
+	// keepsOrder says that the operator has chosen the order of selectedCalls. A handler can wait for a call that is no child.
+	keepsOrder bool
 
 	callsByID       map[base.CallID]*plannedCall
 	requestFailures []adminapi.Failure
@@ -73,9 +77,9 @@ func (p *cancelPlan) cancelCalls(ctx context.Context) {
 	for progressTime := time.Now(); len(remaining) > 0; {
 		isLastPass := time.Since(progressTime) > p.timeout/2 || ctx.Err() != nil
 		ready, awaitedIDs := p.listReadyCalls(remaining, isLastPass)
-		// The successors in a queue are unbound, and the cancel of a parent can end their predecessor on any instance.
-		p.sendRequests(ctx, ready, false)
-		p.sendRequests(ctx, ready, true)
+		for _, batch := range p.listBatches(ready) {
+			p.sendRequests(ctx, batch)
+		}
 		remaining = slices.DeleteFunc(remaining, func(call *plannedCall) bool {
 			return call.Outcome != "" || hasFailure(p.requestFailures, call.Instance)
 		})
@@ -104,8 +108,8 @@ func hasFailure(failures []adminapi.Failure, instance string) bool {
 func (p *cancelPlan) findAncestors(ctx context.Context) {
 	p.callsByID = map[base.CallID]*plannedCall{}
 	mayHaveAncestors := len(p.listingFailures) > 0
-	for _, call := range p.selectedCalls {
-		call.isSelected, p.callsByID[call.CallID] = true, call
+	for index, call := range p.selectedCalls {
+		call.isSelected, call.selectionIndex, p.callsByID[call.CallID] = true, index, call
 		mayHaveAncestors = mayHaveAncestors || call.isBound && len(p.selectedCalls) > 1
 	}
 	if !mayHaveAncestors {
@@ -194,11 +198,36 @@ func (p *cancelPlan) findUndecidedAncestor(call *plannedCall) (ancestor *planned
 	return ancestor, isAffected || isParentAffected && !call.isDetached
 }
 
-// sendRequests cancels those of calls whose isBound has the given value, in their order on each instance.
-func (p *cancelPlan) sendRequests(ctx context.Context, calls []*plannedCall, isBound bool) {
+// listBatches splits ready, which is newest first, into the batches that are cancelled one after another. The successors in a queue
+// are unbound and go first, since the cancel of a parent can end their predecessor on any instance.
+func (p *cancelPlan) listBatches(ready []*plannedCall) [][]*plannedCall {
+	var first, others []*plannedCall
+	for _, call := range ready {
+		if !call.isBound && (!p.keepsOrder || call.queue != orderingQueue{}) {
+			first = append(first, call)
+		} else {
+			others = append(others, call)
+		}
+	}
+	if !p.keepsOrder {
+		return [][]*plannedCall{first, others}
+	}
+	slices.SortFunc(others, func(a, b *plannedCall) int { return cmp.Compare(a.selectionIndex, b.selectionIndex) })
+	batches := [][]*plannedCall{first}
+	for index, call := range others {
+		if index == 0 || call.Instance != others[index-1].Instance || call.Method != others[index-1].Method {
+			batches = append(batches, nil)
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], call)
+	}
+	return batches
+}
+
+// sendRequests cancels calls, in their order on each instance.
+func (p *cancelPlan) sendRequests(ctx context.Context, calls []*plannedCall) {
 	idsByInstance := map[string][]base.CallID{}
 	for _, call := range calls {
-		if call.isBound == isBound && !hasFailure(p.requestFailures, call.Instance) {
+		if !hasFailure(p.requestFailures, call.Instance) {
 			idsByInstance[call.Instance] = append(idsByInstance[call.Instance], call.CallID)
 		}
 	}

@@ -120,3 +120,19 @@ func TestCancelPlanKeepsPredecessorOfWaitingChild(t *testing.T) {
 	ready, _ = plan.listReadyCalls(calls[:2], false)
 	require.Equal(t, calls[:2], ready)
 }
+
+func TestCancelPlanKeepsOrderOfIDs(t *testing.T) {
+	t.Parallel()
+	var calls []*plannedCall
+	for _, call := range []adminapi.Record{
+		{CallID: callkernel.CallID{Epoch: 1, Counter: 1}, Method: "booking.trip", IsRoot: true, Bound: true},
+		{CallID: callkernel.CallID{Epoch: 1, Counter: 2}, Method: "payments.charge", IsRoot: true, Bound: true},
+		{CallID: callkernel.CallID{Epoch: 1, Counter: 3}, Method: "payments.charge", IsRoot: true},
+		{CallID: callkernel.CallID{Epoch: 1, Counter: 4}, Method: "payments.refund", IsRoot: true, OrderingKey: "account"},
+	} {
+		calls = append(calls, newPlannedCall(&call))
+	}
+	plan := &cancelPlan{session: &session{}, selectedCalls: calls, keepsOrder: true}
+	plan.findAncestors(t.Context())
+	require.Equal(t, [][]*plannedCall{calls[3:], calls[:1], calls[1:3]}, plan.listBatches([]*plannedCall{calls[3], calls[2], calls[1], calls[0]}))
+}

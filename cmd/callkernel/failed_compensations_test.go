@@ -126,7 +126,11 @@ func TestExpiredCompensationIsReportedAndRedriven(t *testing.T) {
 	require.Contains(t, d.runCLI(exitUnhealthy, "status", "--instance=booking-1").stdout, "failed compensations: 1")
 	isRepaired.Store(true)
 	d.payments.Start()
+	refundIDs := d.listCallIDs("--method=payments.refund", "--state=cancelled")
+	require.Len(t, refundIDs, 1)
 	d.runCLI(0, "redrive", "--method=payments.refund", "--yes")
+	require.Zero(t, d.booking.GetStatus(refundIDs[0]).RedrivenAs, "its OnResult hook could have replaced it")
+	d.runCLI(0, "redrive", refundIDs[0].String())
 	d.waitForOutput("the effect of payments.deposit was undone", "calls", "show", id.String())
 }
 

@@ -39,7 +39,8 @@ func (i *Inspector) GetSummary(ctx context.Context) (adminapi.Summary, error) {
 		ids, err := reader.ListFailedCompensations()
 		if len(ids) > 0 {
 			summary.Problems = append(summary.Problems,
-				fmt.Sprintf("failed compensations: %d, such as %s; re-drive each, or cancel it by its id to accept its failure", len(ids), ids[0]))
+				fmt.Sprintf("failed compensations: %d, such as %s; re-drive each by its id unless its OnResult hook has replaced it, "+
+					"or cancel it by its id to accept its failure", len(ids), ids[0]))
 		}
 		return err
 	}); err != nil { // The other figures are needed most when the file is damaged.

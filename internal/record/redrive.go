@@ -91,10 +91,16 @@ func (c *CallRecord) IsFailure() bool {
 	return c.State == base.StateFailed || hasExpired && (c.Attempt == 0 && !c.GetOptions().Redrives.IsZero() || !c.GetOptions().Compensates.IsZero())
 }
 
-// IsRedrivable reports whether the call has failed, has no re-drive yet, and is not a step of a parent.
+// IsRedrivable reports whether a re-drive by filter selects the call: it has failed, has no re-drive yet, and is not a step of a parent.
+// Only its id selects an expired compensation, since its result hook may have replaced it.
 func (c *CallRecord) IsRedrivable() bool {
-	isIndependent := c.GetOptions().Parent == 0 || c.Options.Detached && c.ParentState == base.StateDone
-	return c.IsFailure() && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && isIndependent
+	isExpiredCompensation := c.State == base.StateCancelled && !c.GetOptions().Compensates.IsZero()
+	return c.IsFailure() && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && c.IsIndependent() && !isExpiredCompensation
+}
+
+// IsIndependent reports whether no re-drive of a parent can repeat the call.
+func (c *CallRecord) IsIndependent() bool {
+	return c.GetOptions().Parent == 0 || c.Options.Detached && c.ParentState == base.StateDone
 }
 
 // GetCompensationKey returns the key in CompensationIndex of the calls that the hooks of the call id have made.
