@@ -13,3 +13,6 @@
 
 `go test ./internal/testing/paths -programs 200 -v` interrupts 200 generated handlers at 3,331 points, and re-drives them. Every trial was done after a crash,
 and after a rename, its rollback and its declaration. After a deploy of the unchanged handler, 289 were suspended. None was refused. The test fails at 0579392.
+
+The generator has since gained steps whose result changes in a re-drive. At 00827845, `-programs 40` has 870 points. Of their trials, 183 were suspended after a crash alone,
+262 after a deploy of the unchanged handler, and 229 after the rename. None was refused. Copied to 0579392, that test fails at seed 1, which runs both branches.
