@@ -9,7 +9,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 func TestTimeoutCountsFromCallAndNotFromStartOfTransaction(t *testing.T) {
@@ -61,55 +60,7 @@ func TestRestartedCallerEnforcesADeadlineThatItsCalleeHasNotReached(t *testing.T
 	startNode(caller)
 	id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(time.Hour))
 	caller.WaitForState(id, callkernel.StateRunning)
-	callee.Restart()
 	clock.restartAfter(2 * time.Hour)
 	_, err := charge.Wait(ctx, caller.Kernel, id)
 	require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
-}
-
-func TestClockOfRestartedCallerCancelsNoRunningCallEarly(t *testing.T) {
-	_, caller, callee := newPair(t)
-	clock := installClock(caller)
-	startNode(callee, handleApprovals)
-	startNode(caller)
-	id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(time.Hour))
-	caller.WaitForState(id, callkernel.StateRunning)
-	clock.restartAfter(2 * time.Hour)
-	require.NoError(t, trySignal(caller, approval, id, 1))
-	requireDone(t, caller, charge, id, 1)
-}
-
-func TestRestartedCallerSendsNoSignalPastDeadlineWithoutExpiryReport(t *testing.T) {
-	ctx, caller, callee := newPair(t)
-	clock := installClock(caller)
-	dropInboundMessages[*wire.ExpiryReport](caller).Store(true)
-	startNode(callee, handleApprovals)
-	startNode(caller)
-	id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(time.Hour))
-	caller.WaitForState(id, callkernel.StateRunning)
-	clock.restartAfter(2 * time.Hour)
-	require.NoError(t, trySignal(caller, approval, id, 1))
-	_, err := charge.Wait(ctx, caller.Kernel, id)
-	require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
-}
-
-func TestBackwardStepOfCalleesClockExtendsNoDeadlineOfARestartedCaller(t *testing.T) {
-	_, caller, callee := newPair(t)
-	callerClock, calleeClock, blocker := installClock(caller), installClock(callee), newLatch()
-	startNode(callee, handleLong(charge, blocker.blockAttempt))
-	startNode(caller)
-	remainingTimes := make(chan time.Duration, 16)
-	filterInboundMessages(caller, func(messages []wire.Message) []wire.Message {
-		for _, message := range messages {
-			if report, isReport := message.(*wire.ExpiryReport); isReport {
-				remainingTimes <- report.Remaining
-			}
-		}
-		return messages
-	})
-	id := kerneltest.Call(caller, charge, 1, callkernel.WithTimeout(time.Hour))
-	caller.WaitForState(id, callkernel.StateRunning)
-	calleeClock.offset.Store(int64(-3 * time.Hour))
-	callerClock.restartAfter(2 * time.Hour)
-	require.InDelta(t, time.Hour, receiveValue(t, remainingTimes), float64(10*time.Minute))
 }

@@ -1,17 +1,12 @@
-# A caller that failed over to a clock that was ahead cancelled a running call early
+# A caller that fails over to a clock that is ahead cancels a call early (open)
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** A call ended with `deadline_exceeded` after 3 s of its 120 s.
-- **Cause:** The stored deadline is a wall time, which the next leader compared with its own clock.
-- **Failed attempt:** b3ff5e10 left the deadline to the callee without asking it. A callee that had restarted too never shortens an expiry, because it
-  relies on the caller's cancel, so neither enforced it: [bug-restarted-caller-misses-deadline.md](bug-restarted-caller-misses-deadline.md).
-- **Fix:** Before it cancels a call of an earlier epoch, the caller sends an `ExpiryQuery` (`internal/protocol/callee_clock.go`). The callee reports
-  remaining time only for a run that arrived in its present process, and by whichever of its wall and monotonic clocks has advanced more. The caller
-  keeps that time on its own monotonic clock, so it still enforces the deadline if the callee fails over afterwards. It holds signals until the report.
-- **Cost:** Two messages of wire version 5 per such call. Its cancel is requested a round trip later, or 5 s later if the callee does not answer.
-- **Limit:** If the callee has restarted too, or has not reported the call as started, the caller's clock decides:
-  [bug-caller-failover-expires-pending-call.md](bug-caller-failover-expires-pending-call.md).
-- **Tests:** `TestClockOfRestartedCallerCancelsNoRunningCallEarly` fails without the query. Each of
-  `TestRestartedCallerEnforcesADeadlineThatItsCalleeHasNotReached`, `TestRestartedCallerSendsNoSignalPastDeadlineWithoutExpiryReport` and
-  `TestBackwardStepOfCalleesClockExtendsNoDeadlineOfARestartedCaller` failed with the three guards removed. The case
-  `remaining/caller-failover-expires-call-early` runs real processes.
+- **Symptom:** A call ends with `deadline_exceeded` long before its timeout. It happens when its caller fails over to a node whose clock is ahead.
+  Keep the clocks synchronized.
+- **Cause:** The stored deadline is a wall time, which the next leader compares with its own clock.
+- **Fix:** Open. b3ff5e10 left the deadline of a running call to its callee, and passed the script. It was undone, because a charge could then commit
+  after its deadline: [bug-restarted-caller-misses-deadline.md](bug-restarted-caller-misses-deadline.md). Once both sides have restarted, two
+  wall clocks cannot show which is wrong.
+- **Second attempt:** 050e0308 let the caller ask a callee that had not restarted for the remaining time, and passed the script. It was undone too, because two
+  [calls charged after their deadline](bug-expiry-report-lets-call-outlive-timeout.md), and one earlier step of the callee's clock disabled it. An early end has no effect, so it is the lesser harm.
+- **Test:** `testdata/bugs/remaining/caller-failover-expires-call-early`, which is expected to fail.

@@ -8,6 +8,5 @@
   same disks, messages and clock readings, and the callee never had the call. There the deadline has passed, and sending the call would charge late.
   Expiring it is the safe choice in both, since the call then truthfully has no effect.
 - **Not attempted:** A constant offset differs from a pause, if nodes record each other's wall clocks beforehand. That needs readings in the heartbeats
-  and a stored offset for each epoch. It would also cover a running call whose callee has restarted too, which the
-  [fix for running calls](bug-caller-failover-expires-call-early.md) does not.
+  and a stored offset for each epoch. It would also cover [a running call](bug-caller-failover-expires-call-early.md).
 - **Test:** `testdata/bugs/remaining/caller-failover-expires-pending-call`, which is expected to fail.

@@ -657,7 +657,6 @@ The same reviewer judged these from their diffs.
 | Change | Verdict |
 |---|---|
 | A simulated process may exit with `disk_full` for a sibling's disk (579b6fde) | **Looser,** and right: `docs/replication.md` has that refusal. The error must name a sibling whose disk was full during that process. It does not require that the remaining nodes were no majority, so a needless refusal would pass |
-| `TestRestartedCallerEnforcesADeadlineThatItsCalleeHasNotReached` restarts the callee first (050e0308) | As strict. The former history was the bug, and a new test requires its opposite. The new history equals that of [an open bug](bug-caller-failover-expires-pending-call.md) for both nodes, so the test fixes that choice |
 | A follow-up of a keyed call need not run on the earlier callee (498f8612) | **Looser** in scenarios that move shards: the workload checks no instance for it there, also if its shard has not moved. The audit requires the shard's owner instead, and only in a run with a removal |
 | `TestSenderAdmissionServesSendersAndEndsRelease` replaces a test of the former rule | **Looser** in time: 10 instead of 5 times the longest wait. Stricter in its nine mixes and its bound on a sender's delay |
 | A stalled run executes its step once in 19 failures, instead of twice in 13 (96e69283) | Stricter. The second execution was the bug |

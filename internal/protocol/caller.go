@@ -30,7 +30,6 @@ type call struct {
 	credit   heldCredit
 	// deadlineTimer serves a bound call. An unbound one has an entry in TimerIndex instead.
 	deadlineTimer timer
-	deadlineCheck deadlineCheck
 	evictionTimer timer
 	// awaitedSequence is the binding that bindToShardHolder has made, or 0.
 	awaitedSequence wire.Sequence
@@ -192,7 +191,7 @@ func (c *call) reconcile(m *Machine) {
 func (c *call) handleTimer(m *Machine, fired *timer) {
 	m.touch(c)
 	if fired == &c.deadlineTimer {
-		m.expireCall(c)
+		m.applyDeadline(c)
 	} else {
 		c.delivery.isOverdue = true
 	}

@@ -31,9 +31,6 @@ func (m *Machine) applyDeadline(c *call) {
 func (m *Machine) updateDeadlineTimer(c *call) {
 	if deadline := getActiveDeadline(c); deadline == 0 || c.Phase != record.PhaseBound || c.IsEvicted || !m.canExecute() {
 		m.stopTimer(&c.deadlineTimer)
-		c.deadlineCheck = deadlineCheck{}
-	} else if c.deadlineCheck.cancelTime != 0 {
-		m.continueDeadlineCheck(c)
 	} else if !c.deadlineTimer.isArmed() {
 		m.armTimer(&c.deadlineTimer, m.getDelayUntil(deadline), c)
 	}

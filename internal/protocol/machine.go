@@ -99,10 +99,6 @@ type Machine struct {
 	stopping bool
 	// retentionOrigin is the retention clock at the monotonic time 0.
 	retentionOrigin base.WallTime
-	// steadyOrigin is the result of advanceSteadyClock at the monotonic time 0.
-	steadyOrigin base.WallTime
-	// lastLoadedID is the initial lastID, so records with a higher id are from this process.
-	lastLoadedID base.RecordID
 	// cancelToken is the token that the next cancel request may reuse, or NoCancelToken.
 	cancelToken uint64
 
@@ -166,7 +162,7 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
 	}
 	m.formatVersion, m.getMaxFormat, m.getBuild = undo.NewValue(snapshot.FormatVersion), options.GetMaxFormat, options.GetBuild
-	m.checkSubmittedCalls, m.lastLoadedID = options.CheckSubmittedCalls, m.lastID
+	m.checkSubmittedCalls = options.CheckSubmittedCalls
 	m.retentionOrigin = cmp.Or(m.meta.RetentionTime, now.Wall).Add(-now.Monotonic)
 	m.SetTime(now)
 	m.createGuard(options)

@@ -53,7 +53,6 @@ func (m *Machine) applyCallTerms(r *run, terms *wire.CallTerms) {
 		}
 		r.ExpiresAt = m.now.Wall.Add(timeout)
 		m.setExpiryTime(r, timeout)
-		m.advanceSteadyClock() // A later backward step must not extend ExpiresAt in an ExpiryReport.
 	}
 }
 

@@ -195,10 +195,6 @@ func (m *Machine) receiveMessage(s *session, message wire.Message) {
 		m.sendAfterCommit(s, &wire.WallClockReport{QueriedAt: message.SentAt, Clock: m.now.Wall})
 	case *wire.WallClockReport:
 		m.receiveWallClockReport(s, message)
-	case *wire.ExpiryQuery:
-		m.receiveExpiryQuery(s, message)
-	case *wire.ExpiryReport:
-		m.receiveExpiryReport(s, message)
 	case *wire.Report:
 		m.receiveReport(s)
 	case *wire.ReportAck:

@@ -35,7 +35,7 @@ func (d *signalDelivery) handleProbeResult(m *Machine, _ *session, _ sessionstat
 
 // findSignalSession returns the session on which signals of c are due, or nil. They follow the call message.
 func (m *Machine) findSignalSession(c *call) *session {
-	if c.AckedSignalCount == c.SignalCount || c.delivery.channel == nil || c.awaitsExpiryReport() {
+	if c.AckedSignalCount == c.SignalCount || c.delivery.channel == nil {
 		return nil
 	}
 	s := m.requireSession(c.delivery.channel)

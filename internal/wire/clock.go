@@ -16,11 +16,9 @@ const (
 	kindHelloWithClock messageKind = 60
 	kindClockQuery     messageKind = 61
 	kindClockReport    messageKind = 62
-	// These four need DecisionVersion.
+	// These two need DecisionVersion.
 	kindWallClockQuery  messageKind = 64
 	kindWallClockReport messageKind = 65
-	kindExpiryQuery     messageKind = 66
-	kindExpiryReport    messageKind = 67
 )
 
 // ClockQuery asks for a ClockReport.
@@ -84,30 +82,4 @@ func (m *WallClockQuery) validateFields() error { return checkClock("SentAt", m.
 
 func (m *WallClockReport) validateFields() error {
 	return cmp.Or(checkClock("QueriedAt", m.QueriedAt), checkClock("Clock", time.Duration(m.Clock)))
-}
-
-// ExpiryQuery asks a callee for an ExpiryReport.
-type ExpiryQuery Probe
-
-// ExpiryReport has the time that the run of Sequence has left. Remaining is 0 unless the callee has kept running since the call arrived.
-type ExpiryReport struct {
-	Sequence  Sequence
-	Remaining time.Duration
-}
-
-func (*ExpiryQuery) getKind() messageKind  { return kindExpiryQuery }
-func (*ExpiryReport) getKind() messageKind { return kindExpiryReport }
-
-func (m *ExpiryQuery) codeFields(c binenc.Coder) binenc.Coder { return (*Probe)(m).codeFields(c) }
-
-func (m *ExpiryReport) codeFields(c binenc.Coder) binenc.Coder {
-	binenc.Uint(&c, &m.Sequence)
-	binenc.Int(&c, &m.Remaining)
-	return c
-}
-
-func (m *ExpiryQuery) validateFields() error { return checkSequence(m.Sequence) }
-
-func (m *ExpiryReport) validateFields() error {
-	return cmp.Or(checkSequence(m.Sequence), checkClock("Remaining", m.Remaining))
 }

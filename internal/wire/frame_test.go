@@ -84,8 +84,6 @@ func newSampleFrame() Frame {
 			}},
 			&WallClockQuery{SentAt: 5},
 			&WallClockReport{QueriedAt: 5, Clock: 7},
-			&ExpiryQuery{Sequence: 5},
-			&ExpiryReport{Sequence: 5, Remaining: 7},
 		},
 	}
 }

@@ -127,10 +127,6 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(WallClockQuery)
 	case kindWallClockReport:
 		return new(WallClockReport)
-	case kindExpiryQuery:
-		return new(ExpiryQuery)
-	case kindExpiryReport:
-		return new(ExpiryReport)
 	case kindClockReport:
 		return new(ClockReport)
 	case kindLastRecordPage:
