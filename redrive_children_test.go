@@ -251,3 +251,35 @@ func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedChildFailsParentWithoutFallback(t *testing.T) {
+	undo, declineUndo := callkernel.NewMethod[int, int]("payments", "undo"), declineOnce()
+	var fallbackCount atomic.Int32
+	_, caller, callee := newPair(t)
+	startNode(callee, refundThenDeclineOnce(), handleRefund, func(k *callkernel.Kernel) {
+		undo.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 14, declineUndo() })
+		refund.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, child intResult) error {
+			_, err := undo.Call(ctx, tx, child.Request)
+			return err
+		})
+	})
+	startNode(caller, handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
+		_, err := charge.RunChild(ctx, run, "charge", request)
+		if err == nil || ctx.Err() != nil || errors.Is(err, errDeclined) {
+			return err
+		}
+		fallbackCount.Add(1)
+		return nil
+	}))
+	id := caller.WaitForState(kerneltest.Call(caller, book, 7), callkernel.StateFailed).CallID
+	id = redriveCall(t, caller, id, callkernel.RedriveOptions{}).NewCallID
+	_, err := book.Wait(t.Context(), caller.Kernel, id)
+	require.ErrorIs(t, err, callkernel.ErrRedriveRefused)
+	compensationID := findCallIDs(t, callee, callkernel.CallFilter{Method: "payments.undo", Redrivable: true})[0]
+	require.ErrorContains(t, err, compensationID.String())
+
+	requireDone(t, callee, undo, redriveCall(t, callee, compensationID, callkernel.RedriveOptions{}).NewCallID, 7)
+	caller.WaitForState(redriveCall(t, caller, id, callkernel.RedriveOptions{}).NewCallID, callkernel.StateDone)
+	require.Equal(t, []int{7, 7}, listEffects(t, callee, "refund"))
+	require.Zero(t, fallbackCount.Load())
+}

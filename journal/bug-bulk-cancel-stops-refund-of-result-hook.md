@@ -3,7 +3,7 @@
 - **Found by:** the model tester `cancels`, from reading.
 - **Symptom:** The second run of one `callkernel cancel FILTER` cancelled the refund that the first had caused. A cancelled call cannot be re-driven.
 - **Cause:** The filter skipped only the calls of `OnCompensate` and `OnAbort`.
-- **Fix:** It also skips, and counts, the calls that `OnResult` makes for a call with a cancel request, or for such a call. The cancel of a deadline does not count, since a fallback usually follows it.
+- **Fix:** It also skips, and counts, the calls that `OnResult` makes for a call with a cancel request. The cancel of a deadline does not count, since a fallback usually follows it.
 - **Cost:** One flag in format 7. The kernel cannot tell a refund from a replacement, so that needs its id too.
-- **Limit:** Calls that the refund's own handler makes are not marked.
+- **Limit:** The calls of the refund's own handler and hook are not marked. The first version passed the mark on, which also hid a polling loop.
 - **Test:** `TestCancelByFilterSkipsCallFromResultHookOfCancelledCall` fails without the fix.

@@ -88,7 +88,8 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 		plan.selectedCalls = append(plan.selectedCalls, reply.Result...)
 	}
 	if count := compensationCount.Load(); count > 0 {
-		s.printNotice("compensations, and calls of OnResult after a cancel request, that match the filter and were skipped: %d. Only an id cancels one.", count)
+		s.printNotice("compensations, and calls of OnResult after a cancel request, that match the filter and were skipped: %d. "+
+			"Only an id cancels one.", count)
 	}
 	return f.executePlan(ctx, plan)
 }

@@ -21,6 +21,8 @@ type childState struct {
 	id base.CallID
 	// isReplayed says that an earlier attempt made the child, and isAwaited that a wait of this one has returned its result.
 	isReplayed, isAwaited bool
+	// hasEarlierFormat says that the step was replayed without a Sequence, so the handler may have gone on from any outcome of the child.
+	hasEarlierFormat bool
 	// isAbandoned says that the latest wait for the child had another outcome.
 	isAbandoned bool
 	// deferred is nil unless the step has IsDeferred.
@@ -39,7 +41,7 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 		case !saved.FailedChild.IsZero(): // An earlier attempt has completed the step, so the end of ctx must not fail it.
 			state.id, err = r.commitChild(context.WithoutCancel(ctx), record.Step{StepKey: key, FailedChild: saved.FailedChild}, request)
 		default:
-			state, err = childState{id: saved.GetChild(), isReplayed: true}, r.checkChildMethod(saved, request.Method)
+			state, err = childState{id: saved.GetChild(), isReplayed: true, hasEarlierFormat: saved.Sequence == 0}, r.checkChildMethod(saved, request.Method)
 			if err == nil && saved.IsDeferred {
 				state.deferred, err = r.addDeferredChild(key.Name, state.id, request)
 			}
@@ -125,6 +127,11 @@ func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) er
 		}
 		err := read(&call)
 		if err != nil && call.State != base.StateDone {
+			if base.GetCode(err) == base.CodeRedriveRefused {
+				if err := r.failIfChildIsRefused(child.stepName); err != nil {
+					return err
+				}
+			}
 			return r.history.FailChild(child.stepName, err)
 		}
 		return err
@@ -146,12 +153,40 @@ func (r *Run) noteChildEnd(id base.CallID, waitErr error) error {
 		if err != nil || !stored.State.IsFinal() || stored.State == base.StateDone {
 			return cmp.Or(err, waitErr)
 		}
+		if err := r.failIfChildIsRefused(name); err != nil {
+			return err
+		}
 		if child.deferred != nil {
 			child.deferred.isKept.Store(true)
 		}
 		return r.history.FailChild(name, waitErr)
 	}
 	return waitErr
+}
+
+var errChildIsRefused = base.Errorf(base.CodeAttemptEnded, "the run has failed, because the re-drive of a child was refused: %w", context.Canceled)
+
+// failIfChildIsRefused fails the run if the child of the step name is a refused re-drive, and then returns the error for the handler.
+// The effects of that child's earlier run may stand, so the handler must not answer the refusal with a fallback.
+// No failure of the child is saved, so the next re-drive repeats it.
+func (r *Run) failIfChildIsRefused(name string) error {
+	child := r.children[name]
+	if child.id.IsZero() || child.hasEarlierFormat {
+		return nil
+	}
+	stored, err := r.readChild(child.id)
+	if err != nil || stored.Error == nil || stored.Error.Code != base.CodeRedriveRefused || stored.GetOptions().Redrives.IsZero() {
+		return err
+	}
+	refusal := base.Errorf(base.CodeRedriveRefused, "the re-drive %s of the child step %q was refused: %s", child.id, name, stored.Error.Message)
+	if err := r.apply(context.Background(), func() error {
+		r.engine.machine.FinishAttempt(r.attempt, nil, base.MarkPermanent(refusal))
+		return nil
+	}); err != nil {
+		return err
+	}
+	r.cancel(errChildIsRefused)
+	return errChildIsRefused
 }
 
 // awaitChild runs read on the writer once child has finished.

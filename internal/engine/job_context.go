@@ -51,7 +51,7 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
 		ctx.compensates, ctx.mayRepeat, ctx.originShard = options.Compensates, job.Call.Inherited, job.Call.OriginShard
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
-		ctx.followsCancel = options.FollowsCancel || job.Call.CancelCode == base.CodeCancelled
+		ctx.followsCancel = job.Call.CancelCode == base.CodeCancelled
 	}
 	return ctx
 }

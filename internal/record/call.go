@@ -64,7 +64,7 @@ type CallOptions struct {
 	// IsAwaitedByRedrive marks a compensation that OnAbort of a failed run has submitted from another instance. A re-drive of that run
 	// looks it up by its id, also once it is done. It needs DecisionFormat.
 	IsAwaitedByRedrive bool
-	// FollowsCancel marks a call that OnResult has made for a call with a cancel request other than a deadline's, or with this mark.
+	// FollowsCancel marks a call that OnResult has made for a call with a cancel request other than a deadline's.
 	// It can be a refund, so a cancel by filter skips it. It needs DecisionFormat.
 	FollowsCancel bool
 	// RoutingKey, IdempotencyKey and Labels are in the search index. A re-drive has those of the failed call.

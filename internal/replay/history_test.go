@@ -88,3 +88,11 @@ func TestRenameIsSuspectedAmongStepsWithoutBuild(t *testing.T) {
 	require.NoError(t, checkCharge(10, 1), "one process had both steps")
 	require.NoError(t, checkCharge(30, 2), "the step was tried while the other one existed")
 }
+
+func TestFailureStepWithoutSequenceIsSavedAgain(t *testing.T) {
+	host, key := new(recordingHost), record.StepKey{Kind: record.FailureStep, Name: "insure"}
+	require.ErrorIs(t, NewHistory([]record.Step{{StepKey: key, Sequence: 1}}, 1, 1, host).FailChild(key.Name, io.EOF), io.EOF)
+	require.Zero(t, host.step)
+	require.ErrorIs(t, NewHistory([]record.Step{{StepKey: key}}, 1, 1, host).FailChild(key.Name, io.EOF), io.EOF)
+	require.Equal(t, key, host.step.StepKey)
+}

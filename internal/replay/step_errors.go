@@ -130,7 +130,8 @@ func (e *childError) Is(target error) bool {
 // cause is nil if the handler gets a status instead.
 func (h *History) FailChild(name string, cause error) error {
 	key := record.StepKey{Kind: record.FailureStep, Name: name}
-	if h.steps[key] == nil && h.latestFailures[key] == nil {
+	// A refused re-drive saves the step without a Sequence, which IsDeferred needs.
+	if saved := h.steps[key]; (saved == nil || saved.Sequence == 0) && h.latestFailures[key] == nil {
 		if err := h.host.SaveStep(record.Step{StepKey: key}); err != nil {
 			return err
 		}

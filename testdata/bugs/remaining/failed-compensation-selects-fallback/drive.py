@@ -10,7 +10,8 @@ def execute_case(cluster):
         cluster.set_flag("outage-release")
     cluster.require_state(call_id := cluster.submit_booking("b1", detail="pay-or-invoice"), "failed")
     cluster.set_flag("outage-insure", False)
-    print(cluster.require_state(cluster.redrive_call(call_id), "done"))
+    print(status := cluster.wait_for_result(cluster.redrive_call(call_id)))
+    assert status["state"] == "done" or not IS_CONTROL and "redrive_refused" in status["error"], status
     return ["charge"], [effect for effect in cluster.list_effects("payments", "b1") if effect in ("charge", "invoice")]
 
 

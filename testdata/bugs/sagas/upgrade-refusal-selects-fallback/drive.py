@@ -1,0 +1,24 @@
+"""Under 0579392, a child charges and fails with an outage, which its parent returns. The operator upgrades and re-drives the parent.
+The parent sends an invoice after any other error of the child. The control omits the upgrade."""
+from cluster import IS_CONTROL
+from connector_cluster import ConnectorCluster, run_case
+
+start_node = ConnectorCluster.start_node
+ConnectorCluster.start_node = lambda self, node, release=2: start_node(self, node, release)
+
+
+def execute_case(cluster):
+    cluster.set_flag("outage-insure")
+    cluster.require_state(call_id := cluster.submit_booking("b1", detail="pay-or-invoice"), "failed")
+    cluster.set_flag("outage-insure", False)
+    if not IS_CONTROL:
+        cluster.deploy_release(1)
+    for _ in range(4):  # A refusal, a replay of the child's failure, and its retry.
+        print(status := cluster.wait_for_result(call_id := cluster.redrive_call(call_id), 10))
+        if status["state"] != "failed":
+            break
+    print(effects := cluster.list_effects("payments", "b1"))
+    return ("done", ["charge"]), (status["state"], [effect for effect in effects if effect in ("charge", "invoice")])
+
+
+run_case(execute_case)
