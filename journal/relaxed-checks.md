@@ -663,3 +663,4 @@ The same reviewer judged these from their diffs.
 | `TestRecordRepairsExactlyOneBlock` clears 16 bytes in two blocks; `TestEmptiedWALStopsWriter` needs `Adopt` | As strict. A new test requires the repair of the former input, and the same rows are still required |
 | `TestReplicaIsStaleUnlessItReceivesCommits` uses `WaitUntilCurrent` (d9b355b0) | Stricter. It has the same three states, and a paused node |
 | Two scripts end their partition after `force` (4eed5818) | As strict. The expectations are unchanged |
+| `rolled-back-canary-blocks-drain` passes the flag that the drain names (28906aa6; judged by the model tester `deadlines`) | **Looser** than the tester's version, and justified. It checks only the exit code |
