@@ -664,3 +664,7 @@ The same reviewer judged these from their diffs.
 | `TestReplicaIsStaleUnlessItReceivesCommits` uses `WaitUntilCurrent` (d9b355b0) | Stricter. It has the same three states, and a paused node |
 | Two scripts end their partition after `force` (4eed5818) | As strict. The expectations are unchanged |
 | `rolled-back-canary-blocks-drain` passes the flag that the drain names (28906aa6; judged by the model tester `deadlines`) | **Looser** than the tester's version, and justified. It checks only the exit code |
+
+The model tester `files` also judged `TestRecordRepairsExactlyOneBlock` as strict, and `TestEmptiedWALStopsWriter` as stricter. In `TestReplicaIsStaleUnlessItReceivesCommits` it found
+one weaker assertion: the crashed state waits only 100 ms, so it detects only an immediate success. The `ErrOtherDatabase` assertion that ede63cd5 removed from
+`TestVacuumedReplicaContinuesFromItsPosition` described a removed design.

@@ -75,6 +75,8 @@ type DB struct {
 	maxChangedBytes int64
 	tooLargeErr     error
 
+	// isFileSealed holds from the Open of a sealed single copy until its first commit.
+	isFileSealed  bool
 	inTransaction bool
 	// function is the Tx of the running RunFunction, or nil.
 	function  *Tx
@@ -186,6 +188,11 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	}
 	if err := db.checkpointer.start(db.pageBytes); err != nil || files.vfs != "" {
 		return err
+	}
+	if db.replica == nil { // The first checkpoint may have copied a seal from the WAL.
+		if db.isFileSealed, err = files.isSealed(); err != nil {
+			return err
+		}
 	}
 	return errors.Join(db.writer.PinFiles(), db.presence.RecordFiles(files.path, files.path+walSuffix))
 }

@@ -53,14 +53,26 @@ func (f fileSet) adoptCheckpointedPages(file base.File, header *pagefile.Header,
 		err, f.path+walLinkSuffix, f.path+walSuffix)
 }
 
+func (f fileSet) isSealed() (isSealed bool, _ error) {
+	err := f.runWithoutLayer(func(conn *connection) error {
+		header, err := pagefile.ReadHeader(conn.GetDatabaseFile())
+		isSealed = header.IsSealed()
+		return err
+	})
+	return isSealed, err
+}
+
 // adoptForeignFrames follows a commit. Another program's frames get their checksums only in the kernel's checkpoint. After
-// a crash, any program that closes the database would copy them without, so they leave the WAL at once.
+// a crash, any program that closes the database would copy them without, so they leave the WAL at once. So does
+// the commit that removes a seal: a sealed file cannot be told from a restored copy, to which the link does not apply.
 func (db *DB) adoptForeignFrames() {
-	if !db.layer.FollowsForeignCommit {
+	if !db.layer.FollowsForeignCommit && (!db.isFileSealed || db.layer.DurableCommitCount == 0) {
 		return
 	}
-	db.layer.FollowsForeignCommit = false
-	if db.checkpointer.shouldTruncate.Store(true); db.writer.CanCheckpoint() {
+	if db.layer.FollowsForeignCommit {
+		db.checkpointer.shouldTruncate.Store(true)
+	}
+	if db.layer.FollowsForeignCommit, db.isFileSealed = false, false; db.writer.CanCheckpoint() {
 		_ = db.recordFailure(db.checkpointer.checkpoint()) // The commit has succeeded, and Err reports the failure.
 	}
 }

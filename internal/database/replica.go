@@ -186,7 +186,8 @@ func (r *Replica) advanceWrittenLocked() {
 }
 
 func (r *Replica) newForeignWriteError() error {
-	return base.Errorf(base.CodeCorrupt, "another program has written to replica %q, and the log has continued without that", r.files.path)
+	return base.Errorf(base.CodeCorrupt, "another program has written to replica %q, and the log has continued without that; "+
+		"without another replica, restore a backup, or run `callkernel adopt` to keep only the commits that the file has", r.files.path)
 }
 
 func (r *Replica) applyBatch(batch *pagefile.Batch, position Position) error {

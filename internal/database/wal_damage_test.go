@@ -3,6 +3,7 @@ package database
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"os"
 	"testing"
 
@@ -137,4 +138,48 @@ func TestReaderDoesNotHideDamageToLastCommitWithoutSyncMarker(t *testing.T) {
 	requireCode(t, base.CodeCorrupt, err)
 	require.NoError(t, os.Rename(path+walLinkSuffix, path+walSuffix))
 	require.Equal(t, []int64{1, 2, 3}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
+}
+
+func TestWALThatWasDeletedAfterRestartAndCrashIsReported(t *testing.T) {
+	closedPath := newTestPath(t)
+	require.NoError(t, openTestDB(t, Options{Path: closedPath}).Close())
+	for _, hasReader := range []bool{false, true} { // With a reader, Close leaves the seal in the WAL.
+		sourcePath := newTestPath(t)
+		first := openTestDB(t, Options{Path: sourcePath})
+		if hasReader {
+			require.Empty(t, readItems(t, openTestReader(t, sourcePath)))
+		}
+		require.NoError(t, first.Close())
+		db, err := Open(Options{Path: sourcePath})
+		require.NoError(t, err)
+		for id := range int64(3) {
+			commitStatement(t, db, insertItem, id)
+		}
+		path := copyWithWALLink(t, sourcePath)
+		require.NoError(t, errors.Join(db.Close(), os.Remove(path+walSuffix)))
+		_, err = Open(Options{Path: path})
+		requireCode(t, base.CodeCorrupt, err)
+
+		copyFile(t, closedPath, path) // The link does not apply to a restored copy.
+		require.Empty(t, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
+	}
+}
+
+func TestCheckpointThatOmitsUnindexedLastCommitIsAccepted(t *testing.T) {
+	sourcePath := newTestPath(t)
+	db := openTestDB(t, Options{Path: sourcePath})
+	commitStatement(t, db, insertItem, int64(1))
+	path := copyAsAfterKill(t, sourcePath)
+	runOtherProgram(t, path, selectItems)
+
+	commitStatement(t, db, insertItem, int64(2))
+	acceptedPath := newTestPath(t)
+	copyFile(t, path, acceptedPath)
+	copyFile(t, sourcePath+walSuffix, acceptedPath+walLinkSuffix)
+	require.Equal(t, []int64{1}, queryIntegers(t, openTestDB(t, Options{Path: acceptedPath}), selectItems))
+
+	commitStatement(t, db, insertItem, int64(3))
+	copyFile(t, sourcePath+walSuffix, path+walLinkSuffix)
+	_, err := Open(Options{Path: path})
+	requireCode(t, base.CodeCorrupt, err)
 }

@@ -20,13 +20,27 @@ var ErrMissingCommits = errors.New("the database lacks commits of its deleted WA
 // AdoptCheckpointedPages gives a checksum to each page that another program has both committed to wal and copied into
 // database. Only a page that equals its latest committed frame gets one, so a damaged page stays invalid. It then fails with
 // ErrMissingCommits if another page with a frame is valid and differs from that, or is missing.
+//
+// A kill can keep the last commit out of the WAL index, and so out of another program's checkpoint. That commit is unconfirmed, so it
+// may be missing, unless it is synced and no earlier commit shows a checkpoint.
 func AdoptCheckpointedPages(database base.File, wal io.ReaderAt) error {
 	header, err := ReadHeader(database)
 	if err != nil {
 		return err
 	}
-	pageBytes, isChanged := header.GetPageBytes(), false
-	frames, framePage := findLatestFrames(wal, pageBytes), make([]byte, pageBytes)
+	pageBytes := header.GetPageBytes()
+	frames, last := findLatestFrames(wal, pageBytes, math.MaxInt)
+	err = adoptFrames(database, wal, pageBytes, frames)
+	if !errors.Is(err, ErrMissingCommits) || last.firstIndex == 0 && last.hasSyncMarker {
+		return err
+	}
+	frames, _ = findLatestFrames(wal, pageBytes, last.firstIndex)
+	return adoptFrames(database, wal, pageBytes, frames)
+}
+
+// adoptFrames is AdoptCheckpointedPages for a result of findLatestFrames.
+func adoptFrames(database base.File, wal io.ReaderAt, pageBytes int, frames map[uint32]int) error {
+	framePage, isChanged := make([]byte, pageBytes), false
 	delete(frames, 1) // Its checksum would hide a write from HasForeignWrite.
 	size, err := database.Size()
 	if err != nil {
@@ -60,24 +74,31 @@ func AdoptCheckpointedPages(database base.File, wal io.ReaderAt) error {
 	return cmp.Or(err, missingErr)
 }
 
+// lastCommit describes the last commit that findLatestFrames has read.
+type lastCommit struct {
+	firstIndex    int
+	hasSyncMarker bool
+}
+
 // findLatestFrames returns, by page number, the index of the latest committed frame of each page that the database still has. It
-// stops at a frame that is invalid or unreadable.
-func findLatestFrames(wal io.ReaderAt, pageBytes int) map[uint32]int {
+// stops after maxFrameCount frames, or at a frame that is invalid or unreadable.
+func findLatestFrames(wal io.ReaderAt, pageBytes, maxFrameCount int) (_ map[uint32]int, last lastCommit) {
 	var header walHeader
 	reader := bufio.NewReaderSize(io.NewSectionReader(wal, 0, math.MaxInt64), windowBytes)
 	if _, err := io.ReadFull(reader, header[:]); err != nil || int(binary.BigEndian.Uint32(header[walPageSizeOffset:])) != pageBytes {
-		return nil
+		return nil, last
 	}
 	committed, uncommitted, frame := map[uint32]int{}, map[uint32]int{}, make([]byte, frameHeaderBytes+pageBytes)
-	current, previousSum, pageCount := (*frameHeader)(frame), header.getSum(), uint32(0)
+	current, previousSum, pageCount, committedCount := (*frameHeader)(frame), header.getSum(), uint32(0), 0
 	for index := 0; ; index++ {
-		if _, err := io.ReadFull(reader, frame); err != nil || !header.isFrameValid(frame, previousSum) {
+		if _, err := io.ReadFull(reader, frame); err != nil || index == maxFrameCount || !header.isFrameValid(frame, previousSum) {
 			maps.DeleteFunc(committed, func(number uint32, _ int) bool { return number > pageCount })
-			return committed
+			last.hasSyncMarker = *current == buildSyncMarker(header[walSaltOffset:walSaltOffset+8], committedCount)
+			return committed, last
 		}
 		uncommitted[current.getPageNumber()] = index
 		if previousSum = current.getSum(); current.getCommittedPageCount() != 0 {
-			pageCount = current.getCommittedPageCount()
+			pageCount, last.firstIndex, committedCount = current.getCommittedPageCount(), committedCount, index+1
 			maps.Copy(committed, uncommitted)
 			clear(uncommitted)
 		}
