@@ -18,6 +18,6 @@ empty answers counted. A follower then discarded committed entries for a leader 
 
 **Cost.** Such a sole voter waits while two of the other nodes are silent, until one returns or an operator forces the instance. No format changed.
 
-**Remains.** A fork that a node of 0579392 has made needs [a further check](bug-old-release-fork-overwrites-majority.md) once its log is the longer one.
+**Remains.** A fork that a node of 0579392 has made is recognized only while the logs overlap or the follower is ahead of the leader.
 
 **Tests.** `TestImageOfSoleVoterDoesNotLeadInPartition`, `TestForkWithHigherTermStopsInsteadOfReplacingCommittedEntries`.

@@ -1,19 +1,11 @@
-# A fork that 0579392 nodes made overwrote upgraded voters
+# A fork that 0579392 nodes made overwrites upgraded voters (open)
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
-- **Symptom:** Confirmed rows disappeared from every disk, and `callkernel status` exited with 0. It took an unfinished upgrade from 0579392, a disk image
-  from a time of one copy, and a partition with two old spare nodes.
-- **Cause:** A fork was recognized only while the logs overlapped or the follower was ahead (`journal/bug-a3-*`). From a fork with a longer log, the
-  real voters accepted a snapshot, even one that had just recorded the fork as a leader.
-- **Fix:** Before a voter gives up its database for a snapshot or a removal with other voters, it asks its own voters (`internal/replication/voter_check.go`).
-  If those whose logs end before the offered configuration intersect every quorum that they know, their group cannot have committed it. They keep their
-  databases, and record the fork after 3 s. Their nodes report it as a problem, so `callkernel status` fails although the old leader reports none.
-- **Failed attempt:** The first version required that no voter had a joint or proposed configuration. The real leader changes its voters as soon as the
-  partition ends, so one run of three still installed the snapshot, and then panicked in Raft. The script passed all the same, since the files still had the row's bytes.
-  A second one discarded replies after 2 s, and two runs of three lost the rows 13 s after the fork was recorded. Replies now last for 12 queries.
-- **Cost:** A voter that has missed a change of the voters installs the last piece of its snapshot a round trip later, or up to 3 s later if a connected
-  voter does not answer. Its removal can wait for its next query. No format changed.
-- **Limits:** Nodes of 0579392 [keep serving their fork](bug-old-nodes-keep-serving-fork.md), without the rows, until an operator chooses a history. The proof needs enough upgraded voters, such as
-  two of three, to answer each other. A voter whose partner stays silent for 3 s or more accepts the snapshot, and only the partner keeps the rows.
-- **Tests:** `TestForkWithLongerLogReplacesNoVoter/snapshot` fails without the fix. Its `removal` case passes either way. The case
-  `remaining/old-release-fork-overwrites-majority` runs 0579392.
+- **Symptom:** Confirmed rows disappear, and `callkernel status` exits with 0. It takes an unfinished upgrade from 0579392, a disk image from a time
+  of one copy, and a partition with two old spare nodes. Start no old disk image before every node is upgraded.
+- **Cause:** A fork of 0579392 is recognized only while the logs overlap or the follower is ahead (`journal/bug-a3-*`). The script restarts the fork's
+  nodes and makes its log the longer one.
+- **Failed attempt:** With 44aeac48, a voter asked its own voters before it gave up its database for a snapshot or a removal with other voters. That passed the script,
+  but [one old disk then stopped a healthy instance](bug-old-disk-reports-fork.md), which is far more likely, so it was undone. A flag in each reply for a log that ends before its floor might repair it, and was not tried.
+- **Changed script:** It searched the files for the row, and once found it in a file that was no longer in use. The model tester `forks` made it require the row from `View`.
+- **Test:** `testdata/bugs/remaining/old-release-fork-overwrites-majority`, which is expected to fail.

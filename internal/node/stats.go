@@ -35,9 +35,6 @@ func (n *Node) GetStats() base.NodeStats {
 			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: n.explainReplica(&status),
 			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex, HasRestoredFile: n.hasRestoredFile(status.Instance),
 		}
-		if status.HasMetFork && stats.Problem == "" { // A leader of 0579392 runs the other history, and reports no problem.
-			stats.Problem = "Instance " + status.Instance + ": " + status.Problem
-		}
 		replica.PreviousLeader, replica.IsFailover = known.predecessor.node, known.predecessor.isServing
 		for _, member := range status.Members {
 			replica.Members = append(replica.Members,

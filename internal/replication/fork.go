@@ -18,7 +18,6 @@ type forkEvidence struct {
 	reportExpiresAt time.Duration
 	// leaderTerm is the term in which peer, as the leader, has sent entries that conflict with committed ones, or 0.
 	leaderTerm uint64
-	voterCheck voterCheck
 }
 
 func (g *group) isForked() bool {

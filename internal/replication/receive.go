@@ -137,7 +137,6 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		g.leaderLacksData, p.reportedTimeout = !extension.HasData, extension.Timeout
 		g.trimLog(extension.TrimIndex)
 		g.recordSilences(extension.Silences)
-		g.updateInstallationHold()
 		g.sendReport()
 	}
 }

@@ -46,38 +46,3 @@ func TestForkWithHigherTermStopsInsteadOfReplacingCommittedEntries(t *testing.T)
 		assert.Contains(t, s.getProblem(b), "each of the two has commits that the other lacks")
 	})
 }
-
-// The fork's log starts after the end of the two real voters' logs, so it can only send them a snapshot, or remove them.
-func TestForkWithLongerLogReplacesNoVoter(t *testing.T) {
-	for name, nodes := range map[string][]string{"snapshot": {"a", "b", "c", "d", "e"}, "removal": {"a", "d", "e", "b", "c"}} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, 5, func(s *script) {
-				s.startAndConverge()
-				s.isQuiet = true // The checker allows one value for each commit, so only the fork commits changes.
-				s.limits.RotationBytes, s.limits.RotationInterval = 4<<10, time.Second
-				a := s.hosts[0]
-				s.restartWithPlacement(s.hosts, 1, "a", "b", "c")
-				image := a.disk.TakeDurableSnapshot()
-				s.restartWithPlacement(s.hosts, 3, "a", "b", "c")
-				for _, h := range s.hosts[:3] {
-					h.kill()
-				}
-				a.disk.RestoreSnapshot(image)
-				s.isQuiet = false
-				for range 4 { // Each start increments the term.
-					s.restartWithPlacement([]*host{a, s.hosts[3], s.hosts[4]}, 3, "a", "d", "e")
-					assert.Positive(t, s.countCommits(10*time.Second))
-				}
-				s.isQuiet = true
-				s.restartWithPlacement(s.hosts, 3, nodes...)
-				s.Sleep(3 * time.Minute)
-
-				for index, h := range s.hosts[1:3] {
-					assert.Zero(t, s.getCounters(1+index).SnapshotsInstalled, "node %s installs no snapshot", h.name)
-					assert.True(t, s.readStatus(h).HasData, "node %s keeps its replica", h.name)
-				}
-				assert.True(t, s.readStatus(s.hosts[1]).HasMetFork || s.readStatus(s.hosts[2]).HasMetFork)
-			})
-		})
-	}
-}

@@ -1,5 +1,8 @@
 """As known/old-image-overwrites-majority, in a rolling upgrade: the two real voters are upgraded, while the old image and the two spare
-nodes have 0579392. The control keeps the old image stopped during the partition."""
+nodes have 0579392. The control keeps the old image stopped during the partition.
+
+Both voters must keep their databases: they install no snapshot, do not exit, and serve the confirmed row through View once the operator
+has given the other nodes empty disks. A search of the files would also find the row in a file that the replica no longer uses."""
 from cluster import *
 
 OLD_RELEASE = ("-release", "")  # The flag selects bin/testnode-next.
@@ -36,12 +39,28 @@ def run_old_image():
             require_condition(measure_commit_delay(image_side, "on-image", 10) is not None, "the fork commits")
         for node in image_side:
             node.send_command("shutdown_for_restart"), node.stop_process(), node.start_process(*OLD_RELEASE), wait_for_leader(image_side, 3)
+    log_offsets = {node: os.path.getsize(node.name + ".log") for node in voters}
+    def list_violations():
+        logs = {node: pathlib.Path(node.name + ".log").read_bytes()[log_offsets[node]:].decode() for node in voters}
+        return [f"{node.name} has exited" for node in voters if not node.is_running()] + [
+            f"{node.name}: {event}" for node in voters for event in ("snapshot is installed", "replica is removed", "replica is discarded")
+            if not IS_CONTROL and event in logs[node]]
     dns_records.update({("payments", node.address): payments for node in image_side})
     restore_network()
     log_event("the partition has ended")
-    time.sleep(15)
-    status_exit_status = log_cli_output("status")
-    intact_nodes = [node.name for node in payments if any(b"on-majority" in path.read_bytes() for path in node.data_directory.rglob("payments.0.db*"))]
-    return bool(intact_nodes), "a replica has the confirmed row on-majority", f"nodes with that row={intact_nodes}; exit status of `callkernel status`={status_exit_status}"
+    violations = wait_until(list_violations, int(os.environ.get("OBSERVATION_SECONDS", "30")), 0.5)
+    if log_cli_output("status") == 0 and not IS_CONTROL:
+        violations.append("`callkernel status` exits with 0")
+    log_event(f"nodes whose files contain the row: {[node.name for node in payments if any(b'on-majority' in path.read_bytes() for path in node.data_directory.rglob('payments.0.db*'))]}")
+    if not IS_CONTROL:  # The operator chooses the history of the voters.
+        kill_nodes([node for node in image_side if node.is_running()])
+        for node in image_side:
+            shutil.rmtree(node.data_directory), node.clear_shared_memory()
+        start_nodes(image_side)
+    keys = wait_until(lambda: (leader := find_leader(payments)) and leader.list_keys(), 45)
+    if "on-majority" not in (keys or []):
+        log_cli_output("status")
+        violations.append(f"View returns keys={keys and sorted(set(keys))}")
+    return not violations, "both voters keep their databases, and View returns the confirmed row on-majority", f"violations={violations}"
 
 run_case(run_old_image)
