@@ -3,8 +3,10 @@ package callkernelhttp_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,4 +50,46 @@ func TestCancelOfFailedCallPreventsItsRedrive(t *testing.T) {
 		}
 	}
 	require.ErrorContains(t, refusal, "its caller has asked to cancel it")
+}
+
+func TestCancelOfExpiredRedrivePreventsAnotherRedrive(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 1)
+	node, ctx := d.nodes[0], t.Context()
+	routingKey, orderingKey := callkernel.WithRoutingKey("missing"), callkernel.WithOrderingKey("truck")
+	var failedID callkernel.CallID
+	for timeout := 200 * time.Millisecond; failedID.IsZero(); timeout *= 2 { // The deadline can precede the handler on a busy host.
+		id, err := book.Submit(ctx, node, fmt.Sprint(timeout), order{Truck: "missing"}, routingKey, orderingKey, callkernel.WithTimeout(timeout))
+		require.NoError(t, err)
+		if _, err = book.WaitAt(ctx, node, id); callkernel.GetCode(err) != callkernel.CodeDeadlineExceeded {
+			require.ErrorIs(t, err, errNoTruck)
+			failedID = id
+		}
+	}
+	var owner *callkernel.Kernel
+	for _, k := range node.ListKernels() {
+		if _, err := k.GetStatus(ctx, failedID); err == nil {
+			owner = k
+		}
+	}
+	redriveCall := func(id callkernel.CallID) (newID callkernel.CallID, err error) {
+		err = owner.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			newID, err = tx.Redrive(ctx, id, callkernel.RedriveOptions{})
+			return err
+		})
+		return newID, err
+	}
+	// This call holds orderingKey, so that the re-drive expires before its handler starts.
+	require.NoError(t, owner.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := review.Call(ctx, tx, order{}, routingKey, orderingKey)
+		return err
+	}))
+	expiredID, err := redriveCall(failedID)
+	require.NoError(t, err)
+	_, err = book.WaitAt(ctx, node, expiredID)
+	require.Equal(t, callkernel.CodeDeadlineExceeded, callkernel.GetCode(err))
+
+	require.Contains(t, d.sendRequest(http.StatusOK, "POST", "/calls/"+expiredID.String()+"/cancel", "", ""), `"stopped":true`)
+	_, err = redriveCall(expiredID)
+	require.ErrorContains(t, err, "its caller has asked to cancel it")
 }

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestEveryNodeReportsTheSameStatusOfRedrive`.
+**Test.** `TestEveryNodeReportsTheSameStatusOfRedrive`, `TestForwardedStatusCarriesEveryField`.

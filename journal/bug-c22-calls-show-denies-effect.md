@@ -10,4 +10,4 @@
 
 **Cost.** One optional number per run, in format 7.
 
-**Test.** `TestRunThatOutlastsItsChildrenShowsThemAsUnknown`.
+**Test.** `TestRunThatOutlastsItsChildrenShowsThemAsUnknown`, `TestRunThatOutlastsOneOfItsChildrenShowsThemAsIncomplete`.

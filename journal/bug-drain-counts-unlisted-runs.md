@@ -5,4 +5,4 @@
 - **Cause:** By the code, the count includes finished runs whose result is not acknowledged. The drain has to wait for those.
 - **Fix:** The message says so. The delay was not reproduced or changed.
 - **Cost:** None.
-- **Test:** None.
+- **Test:** `TestDrainExplainsThatUnacknowledgedResultCountsAsOpenRun` fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** That of [the lost cancel of a failed call](bug-http-cancel-of-failed-call-is-lost.md). It became reachable when such a re-drive [counted as failed](bug-cancelled-redrive-ends-chain.md).
 - **Fix:** The same.
 - **Cost:** None besides.
-- **Test:** `testdata/bugs/cancels/http-stopped-call-is-redriven` fails without the fix.
+- **Test:** `TestCancelOfExpiredRedrivePreventsAnotherRedrive` and `testdata/bugs/cancels/http-stopped-call-is-redriven` fail without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** A former owner whose keys expired early stays needed for up to a sixteenth of `Retention`, and at most 10 minutes.
 
-**Test.** Only that seed, which fails without the fix.
+**Test.** `TestKeyQueryIntervalFollowsLongerRetention` and that seed, which both fail without the fix.

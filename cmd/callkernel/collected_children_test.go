@@ -15,6 +15,16 @@ import (
 
 func TestRunThatOutlastsItsChildrenShowsThemAsUnknown(t *testing.T) {
 	t.Parallel()
+	checkCollectedChildIsUnknown(t, false)
+}
+
+func TestRunThatOutlastsOneOfItsChildrenShowsThemAsIncomplete(t *testing.T) {
+	t.Parallel()
+	checkCollectedChildIsUnknown(t, true)
+}
+
+// checkCollectedChildIsUnknown inspects a cancelled run whose finished child GC has deleted. hasOpenChild adds a child that stays stored.
+func checkCollectedChildIsUnknown(t *testing.T, hasOpenChild bool) {
 	d := newDeployment(t, "web-1", "booking-1", "payments-1")
 	web, booking, childIDs := d.Nodes[0], d.Nodes[1], make(chan callkernel.CallID, 1)
 	booking.Config.Retention = 50 * time.Millisecond
@@ -24,6 +34,9 @@ func TestRunThatOutlastsItsChildrenShowsThemAsUnknown(t *testing.T) {
 			child, err := chargeMethod.CallChild(ctx, run, "charge", "ok")
 			if err == nil {
 				_, err = child.Wait(ctx)
+			}
+			if err == nil && hasOpenChild {
+				_, err = chargeMethod.CallChild(ctx, run, "delayed", "ok", callkernel.WithDetached(), callkernel.WithDelay(time.Hour))
 			}
 			assert.NoError(t, err)
 			childIDs <- child.ID()
@@ -54,5 +67,6 @@ func TestRunThatOutlastsItsChildrenShowsThemAsUnknown(t *testing.T) {
 		return trace.Callee.Hook == nil
 	})
 	assert.NotContains(t, trace.Diagnosis, "without an effect")
+	require.Equal(t, hasOpenChild, len(trace.Children) == 1)
 	assert.True(t, trace.Callee.ChildrenTruncated)
 }

@@ -31,6 +31,17 @@ func TestTakeoverOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed(t *testing
 	}
 }
 
+func TestTakeoverOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes(t *testing.T) {
+	hold := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateDone, CreatedAt: 10, FinishedAt: 20}
+	card := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 2}, State: base.StateFailed, CreatedAt: 30, FinishedAt: 40}
+	card.Error = &base.Error{Message: "declined"}
+	plan := newTakeover(record.FailedRun{Error: &base.Error{Message: "mailbox is full"}}, []record.Step{
+		{StepKey: record.StepKey{Kind: record.ChildStep, Name: "hold"}, Value: []byte(hold.ID.String())},
+		{StepKey: cardKey, Value: []byte(card.ID.String())},
+	}, map[base.CallID]*record.CallRecord{hold.ID: hold, card.ID: card})
+	require.False(t, plan.isReplayed(plan.stepsByKey[cardKey]))
+}
+
 func TestTakeoverOfEarlierFormatDoesNotGuessCauseFromText(t *testing.T) {
 	require.Equal(t, []string{"card"}, planFallbackTakeover(record.ChildStep, "dock: declined").listPossibleCauses())
 }
