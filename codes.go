@@ -143,6 +143,7 @@ var (
 	ErrMoved = NewError(CodeMoved, "")
 	// ErrCommitUnknown means that the context ended or the kernel stopped while a commit had no majority of the
 	// replicas or was blocked, so it may or may not take effect. It also matches ErrSyncFailed.
+	// A request of a Node also ends with it if the instance of its call leaves the directory meanwhile.
 	ErrCommitUnknown = NewError(CodeCommitUnknown, "")
 	// ErrReplicasNeeded means that a node has shut down with replicas that the other nodes cannot do without. Nothing is lost
 	// as long as it starts again with its data directory.

@@ -157,3 +157,36 @@ func TestOldOwnerAcceptsEachCallThatCancelsTimerAndLeavesHook(t *testing.T) {
 		waitForRelease(t, oldOwner)
 	})
 }
+
+func TestUnchangedDirectoryKeepsOldOwnerRejectingMethodThatSetsTimers(t *testing.T) {
+	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+	caller, oldOwner, newOwner := nodes[0], nodes[1], nodes[2]
+	// Only oldOwner gets the new directory, so the caller offers each call to it.
+	shared := oldOwner.Config.Directory
+	separate, err := callkernel.NewDirectoryWithServices(shared.ListServices(), shared.ListInstances()...)
+	require.NoError(t, err)
+	oldOwner.Config.Directory = separate
+	expiry := callkernel.NewTimer[int]("expiry")
+	oldOwner.Config.RejectionTimeout = 24 * time.Hour // No generation begins.
+	startNode(caller)
+	startNode(newOwner)
+	startNode(oldOwner, handleRefund, func(k *callkernel.Kernel) {
+		charge.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
+			_, err := expiry.Set(ctx, tx, time.Hour, request)
+			return 2 * request, err
+		})
+	})
+	completeCall(t, caller, charge, 1, findRoutingKey(5))
+	moveAllShards(t, oldOwner, newOwner)
+	completeCall(t, caller, charge, 2, findRoutingKey(5))
+
+	require.NoError(t, separate.Replace(separate.ListInstances()...))
+	completeCall(t, caller, refund, 1, findRoutingKey(5)) // The old owner has scanned its timers again.
+	id := kerneltest.Call(caller, charge, 3, findRoutingKey(5))
+	var status callkernel.Status
+	kerneltest.WaitUntil(t, "the call has finished or was rejected", func() bool {
+		status = caller.GetStatus(id)
+		return status.State == callkernel.StateDone || status.Err != nil
+	})
+	require.Equal(t, callkernel.CodeWrongShard, callkernel.GetCode(status.Err))
+}

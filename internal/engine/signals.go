@@ -135,6 +135,14 @@ func (r *Run) repeatSignals(ctx context.Context, saved *replay.SavedStep) error 
 	})
 }
 
+// NoteSender reports that the attempt of ctx, if any, sends a signal or a cancel through a node. The call may be another instance's.
+func NoteSender(ctx context.Context) {
+	if run, ok := ctx.Value(runContextKey{}).(*Run); ok {
+		e, method := run.engine, run.record.Method
+		e.post(notice(func() { e.machine.NoteSender(method) }))
+	}
+}
+
 // GetSignalSender returns the sender of a signal that is submitted with ctx.
 func GetSignalSender(ctx context.Context) (protocol.SignalSender, error) {
 	run, ok := ctx.Value(runContextKey{}).(*Run)

@@ -94,8 +94,8 @@ func TestWaitAndCancelEndWithRemovalOfInstance(t *testing.T) {
 	}()
 	require.ErrorIs(t, s.submitWithShortTimeout(0, "order-2"), context.DeadlineExceeded)
 	s.assignShards(s.directory, "0", "1-1023")
-	require.ErrorIs(t, <-waitResult, callkernel.ErrUnknownCall)
-	require.Contains(t, []callkernel.Code{callkernel.CodeUnknownCall, callkernel.CodeCommitUnknown}, callkernel.GetCode(<-cancelResult))
+	require.ErrorIs(t, <-waitResult, callkernel.ErrCommitUnknown)
+	require.ErrorIs(t, <-cancelResult, callkernel.ErrCommitUnknown)
 }
 
 func TestClaimStoresUnreachableDrainedInstanceAsFormerOwner(t *testing.T) {

@@ -43,7 +43,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 			return response{}, convertRequestError(ctx, err, mayHaveCommitted)
 		}
 		if !target.isReady && message.kind != kindSubmit {
-			return response{}, newRemovalError(message.instance, mayHaveCommitted)
+			return response{}, newRemovalError(message.instance)
 		}
 		if !target.isReady {
 			if err := n.waitForKeyOwner(ctx, &message, target); err != nil {
@@ -142,12 +142,9 @@ func (n *Node) isInstanceRemoved(instance string) bool {
 	return !isListed && n.getService().Instances == 0
 }
 
-// newRemovalError has the code that a new request for a call of instance would get, unless mayHaveCommitted.
-func newRemovalError(instance string, mayHaveCommitted bool) error {
-	if mayHaveCommitted {
-		return base.Errorf(base.CodeCommitUnknown, "the request may have committed before instance %s was removed from the directory", instance)
-	}
-	return base.Errorf(base.CodeUnknownCall, "instance %s was removed from the directory, with its calls", instance)
+// newRemovalError does not deny the call, since a later directory may list instance again.
+func newRemovalError(instance string) error {
+	return base.Errorf(base.CodeCommitUnknown, "the outcome is unknown, because the directory no longer lists instance %s, which made the call", instance)
 }
 
 func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader, timeout time.Duration) (hasChanged bool) {

@@ -121,8 +121,12 @@ func (m *Machine) traceShardEntry(entry record.Entry) {
 	r := m.readTracedRun(entry.Call)
 	m.traceRun(r, wire.Trace{})
 	if stored := m.readRun(entry.Call); stored.Wait != nil || r != nil && len(r.listCallWaits()) > 0 {
+		kind := handoff.Parent
+		if stored.Wait != nil && len(stored.Wait.Signals) > 0 {
+			kind = handoff.Receiver
+		}
 		senders.NoteWait()
-		senders.NoteRecord(stored.Method, handoff.Receiver, m.lastID)
+		senders.NoteRecord(stored.Method, kind, m.lastID)
 	}
 }
 
@@ -140,9 +144,12 @@ func (m *Machine) noteShardHook(c *call, origin base.MethodName) {
 // noteShardSender precedes the signals and cancels of draft.
 func (m *Machine) noteShardSender(draft *Draft) {
 	if len(draft.signals) > 0 || len(draft.cancels) > 0 {
-		m.handoff.senders.NoteSender(draft.Origin.Method)
+		m.NoteSender(draft.Origin.Method)
 	}
 }
+
+// NoteSender reports that a function of method sends a signal or a cancel.
+func (m *Machine) NoteSender(method base.MethodName) { m.handoff.senders.NoteSender(method) }
 
 // findShardHolder returns the instance whose release of shard is awaited, or "" if this instance knows none.
 func (m *Machine) findShardHolder(shard int, caller string) string {

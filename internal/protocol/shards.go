@@ -58,11 +58,15 @@ func (m *Machine) loadListedShards() {
 	listed, _ := m.directory.GetInstance(m.self.Name)
 	isEager := listed.Shards != "" && (m.hasFixedShards() || len(m.directory.ListServiceNames(m.self.Service)) <= maxEagerInstances)
 	h := &m.handoff
-	h.isScheduleOwner, h.isClaimed, h.senders = m.loadScheduleOwner(), false, handoff.SenderAdmission{}
+	previousListed, wasScheduleOwner := h.listed, h.isScheduleOwner
+	h.isScheduleOwner, h.isClaimed = m.loadScheduleOwner(), false
 	h.listed, h.isNeeded, h.hasNews = m.directory.GetShards(m.self.Name), h.isNeeded || isEager || h.isScheduleOwner, true
 	m.ignoreOutdatedAssignment()
 	m.withholdAddedShards()
 	m.retainRemovedShards()
+	if h.listed != previousListed || h.isScheduleOwner != wasScheduleOwner {
+		h.senders = handoff.SenderAdmission{}
+	}
 }
 
 func (m *Machine) hasFixedShards() bool {

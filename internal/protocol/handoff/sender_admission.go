@@ -12,7 +12,8 @@ import (
 //
 //  1. A method that has left neither a hook nor a waiting record is admitted.
 //  2. A method that has left only calls with hooks, or has sent a signal or a cancel, is admitted while a record up to senderBound is
-//     open. That bound covers the records that rules 1 and 3 have admitted, and does not grow through this rule.
+//     open. That bound covers the records that rules 1 and 3 have admitted, and does not grow through this rule. A Receiver that it
+//     admits needs its own sender, so the other methods of this rule are admitted up to extendedBound, which also covers those records.
 //  3. Every method is admitted during a generation. One begins when the oldest record has been the same for the stall timeout, and ends
 //     when the records that were open at its beginning have closed. Each doubles the timeout.
 //
@@ -20,8 +21,8 @@ import (
 // lasts until the receiver has closed. Only a sender outside rules 1 and 2 waits for that.
 //
 // The release ends under any traffic whose records close within some duration D without rule 3. A generation then lasts at most D, and
-// none begins once the timeout exceeds D. Each method raises senderBound at most twice, so rule 2 ends D after the last increase. Rule 1
-// adds no waiting record, so it ends with the last wait, and the remaining records close.
+// none begins once the timeout exceeds D. Each method raises senderBound at most three times, so rule 2 ends 2*D after the last
+// increase. Rule 1 adds no waiting record, so it ends with the last wait, and the remaining records close.
 //
 // No rule ends a release while each new run needs a later call of its own method, since the two are indistinguishable before they run.
 //
@@ -36,6 +37,9 @@ type SenderAdmission struct {
 	// senderBound is the id bound of rule 2. generationBound is that of rule 3, or 0 between generations.
 	senderBound, generationBound base.RecordID
 	generationCount              int
+	// extendedBound follows the latest id while rule 2 admits a Receiver, which requires hasReceivingSender.
+	extendedBound      base.RecordID
+	hasReceivingSender bool
 }
 
 // RecordKind classifies a record that delays a release.
@@ -44,7 +48,9 @@ type RecordKind uint8
 const (
 	// CallWithHook is a call that has OnResult or OnCompensate.
 	CallWithHook RecordKind = iota + 1
-	// Receiver is a waiting run or a timer.
+	// Parent is a run that waits only for calls.
+	Parent
+	// Receiver is a run that waits for a signal, or a timer.
 	Receiver
 )
 
@@ -61,7 +67,11 @@ func (a *SenderAdmission) IsAdmitted(method base.MethodName) bool {
 	}
 	history := a.methods[method]
 	isLikelySender := history.highestKind == CallWithHook || history.isSender
-	return history.highestKind == 0 || isLikelySender && a.oldestID <= a.senderBound || a.generationBound != 0
+	bound := a.senderBound
+	if history.highestKind != Receiver {
+		bound = max(bound, a.extendedBound)
+	}
+	return history.highestKind == 0 || isLikelySender && a.oldestID <= bound || a.generationBound != 0
 }
 
 // NoteWait reports that the current scan has found a waiting record.
@@ -88,12 +98,16 @@ func (a *SenderAdmission) setHistory(method base.MethodName, history methodHisto
 		a.methods = map[base.MethodName]methodHistory{}
 	}
 	a.methods[method] = history
+	a.hasReceivingSender = a.hasReceivingSender || history.isSender && history.highestKind == Receiver
 }
 
 // Advance begins and ends generations. oldestID is the lowest id of an open record, and lastID the id of the instance's latest record.
 func (a *SenderAdmission) Advance(oldestID, lastID base.RecordID, now, firstTimeout time.Duration) {
 	if a.oldestID == 0 || a.generationBound != 0 {
 		a.senderBound = lastID
+	}
+	if a.hasReceivingSender && a.oldestID <= a.senderBound {
+		a.extendedBound = lastID
 	}
 	if oldestID != a.oldestID {
 		a.oldestID, a.changedAt = oldestID, now

@@ -25,6 +25,8 @@ type methodModel struct {
 	sender   *methodModel
 	// isSignalHidden says that the method sends its signal through other code, so NoteSender is not called.
 	isSignalHidden bool
+	// cancelsTimer says that the method calls NoteSender when its record closes.
+	cancelsTimer bool
 }
 
 type recordModel struct {
@@ -63,8 +65,8 @@ func (m *releaseModel) scanRecords() {
 		if record.method.kind != 0 {
 			m.admission.NoteWait()
 		}
-		if record.method.kind == Receiver {
-			m.admission.NoteRecord(base.MethodName{Name: record.method.name}, Receiver, m.lastID)
+		if record.method.kind >= Parent {
+			m.admission.NoteRecord(base.MethodName{Name: record.method.name}, record.method.kind, m.lastID)
 		}
 	}
 	m.admission.EndScan()
@@ -84,6 +86,9 @@ func (m *releaseModel) closeDueRecords() {
 			}
 			m.maxSenderDelay = max(m.maxSenderDelay, (m.now - record.dueAt).Truncate(time.Second))
 		}
+		if record.method.cancelsTimer {
+			m.admission.NoteSender(base.MethodName{Name: record.method.name})
+		}
 		m.records = slices.DeleteFunc(m.records, func(other recordModel) bool { return other.id == record.id })
 	}
 }
@@ -96,6 +101,9 @@ func TestSenderAdmissionServesSendersAndEndsRelease(t *testing.T) {
 	}
 	newApproval := func(kind RecordKind, isSignalHidden bool) *methodModel {
 		return &methodModel{name: "approve", kind: kind, duration: 2 * time.Second, isSignalHidden: isSignalHidden}
+	}
+	newTimedBooking := func(sender *methodModel) *methodModel {
+		return &methodModel{name: "book", kind: Receiver, duration: 5 * time.Second, sender: sender, cancelsTimer: true}
 	}
 	rebook := &methodModel{name: "rebook", kind: Receiver, duration: longWait}
 	sameMethodApproval := &methodModel{name: "book", duration: time.Second}
@@ -113,6 +121,8 @@ func TestSenderAdmissionServesSendersAndEndsRelease(t *testing.T) {
 		"sender with a hook":          {booking: newBooking(longWait, newApproval(CallWithHook, false)), otherMethods: []*methodModel{quote, pay}},
 		"indirect sender with a hook": {booking: newBooking(longWait, newApproval(CallWithHook, true))},
 		"sender that waits":           {booking: newBooking(longWait, newApproval(Receiver, false)), otherMethods: []*methodModel{quote}},
+		"timer and sender with hook":  {booking: newTimedBooking(newApproval(CallWithHook, false))},
+		"timer and sender with child": {booking: newTimedBooking(newApproval(Parent, false))},
 		"indirect sender that waits": {
 			booking: newBooking(5*time.Second, newApproval(Receiver, true)), isStopped: true, maxSenderDelay: 2 * firstStallTimeout,
 		},
