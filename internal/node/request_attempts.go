@@ -144,7 +144,7 @@ func (n *Node) isInstanceRemoved(instance string) bool {
 
 // newRemovalError does not deny the call, since a later directory may list instance again.
 func newRemovalError(instance string) error {
-	return base.Errorf(base.CodeCommitUnknown, "the outcome is unknown, because the directory no longer lists instance %s, which made the call", instance)
+	return base.Errorf(base.CodeCommitUnknown, "the outcome is unknown, because the directory no longer lists instance %s", instance)
 }
 
 func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader, timeout time.Duration) (hasChanged bool) {
