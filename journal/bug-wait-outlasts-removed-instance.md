@@ -6,7 +6,7 @@
 
 **Cause.** `waitForTarget` waited for a leader of that instance, and never looked at the directory again.
 
-**Fix.** A change of the directory wakes it. A request for an unlisted instance without a leader ends with `unknown_call`, as a new one does, or with
-`commit_unknown` if an earlier attempt may have committed.
+**Fix.** A change of the directory wakes it. A request for an unlisted instance without a leader ends with `commit_unknown`.
+The first version [returned `unknown_call`](bug-brief-omission-ends-wait.md).
 
 **Test.** `TestWaitAndCancelEndWithRemovalOfInstance`, which failed without the fix.

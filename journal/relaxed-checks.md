@@ -668,3 +668,17 @@ The same reviewer judged these from their diffs.
 The model tester `files` also judged `TestRecordRepairsExactlyOneBlock` as strict, and `TestEmptiedWALStopsWriter` as stricter. In `TestReplicaIsStaleUnlessItReceivesCommits` it found
 one weaker assertion: the crashed state waits only 100 ms, so it detects only an immediate success. The `ErrOtherDatabase` assertion that ede63cd5 removed from
 `TestVacuumedReplicaContinuesFromItsPosition` described a removed design.
+
+## Review by the model tester `handoff`
+
+It judged these from their diffs.
+
+| Change | Verdict |
+|---|---|
+| The replaced test of `SenderAdmission` (e7a5f1c7) | **Looser**, as above. Two assertions also went, which `maxSenderDelay` covers indirectly. Its mixes missed [two](bug-receiver-that-cancels-deadlocks-shard-move.md) [stalls](bug-waiting-node-sender-deadlocks-shard-move.md) |
+| The audit's `sameInstanceHolds` (498f8612) | **Looser.** Any removal in the run enables the exception. An attempt at the earlier callee passes even after its release, so the audit cannot detect the fixed bug |
+| The control of `compensation-writes-to-former-owner` | **Weaker:** no path declines between release and copy. As strict on the trigger path |
+| The restored input of `hung-migration-keeps-instance` (61d0c5d8) | As strict |
+| `TestRolledBackPairWaitsForThirdNode` (9eca02e7) | Stricter, by one more required text |
+
+Afterwards, and without a second reader, `TestWaitAndCancelEndWithRemovalOfInstance` came to require `commit_unknown` instead of `unknown_call`, which [was the bug](bug-brief-omission-ends-wait.md).
