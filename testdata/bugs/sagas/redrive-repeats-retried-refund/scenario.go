@@ -14,6 +14,8 @@ var (
 	Charge = newMethod("payments", "charge")
 	Refund = newMethod("payments", "refund")
 	Credit = newMethod("payments", "credit")
+
+	errCardClosed = ck.NewError("card_closed", "the card is closed")
 )
 
 func registerHandlers(k *ck.Kernel) {
@@ -21,6 +23,9 @@ func registerHandlers(k *ck.Kernel) {
 		Charge.HandleTx(k, newEffectHandler("charge"))
 		Credit.HandleTx(k, newEffectHandler("credit"))
 		Refund.HandleTx(k, func(ctx context.Context, tx *ck.Tx, request Request) (string, error) {
+			if isFlagSet("card-closed") {
+				return "", ck.Permanent(errCardClosed)
+			}
 			if isFlagSet("outage") {
 				return "", errors.New("the provider is down")
 			}
@@ -41,9 +46,9 @@ func registerHandlers(k *ck.Kernel) {
 		_, err := Refund.Call(ctx, tx, child.Request, ck.WithTimeout(2*time.Second))
 		return err
 	})
-	// A refund that has expired is replaced by a credit to the customer's account.
+	// A refund that has expired or failed with errCardClosed is replaced by a credit to the customer's account.
 	Refund.OnResult(k, func(ctx context.Context, tx *ck.Tx, result ck.Result[Request, string]) (err error) {
-		if errors.Is(result.Err, ck.ErrDeadlineExceeded) {
+		if errors.Is(result.Err, ck.ErrDeadlineExceeded) || errors.Is(result.Err, errCardClosed) {
 			_, err = Credit.Call(ctx, tx, result.Request)
 		}
 		return err
