@@ -15,6 +15,7 @@ import (
 
 // A cancel of several calls must start no work. A parent whose child is cancelled first gets an error and can take a fallback,
 // so a child waits until its selected ancestors have ended. The cancel of an ordered call binds its successor, so that goes first.
+// No record links a handler to an awaited call that is no child, so a filter can cancel that call first and start a fallback.
 
 // ancestorPollInterval separates the lookups of ancestors whose cancel is undecided.
 const ancestorPollInterval = 50 * time.Millisecond

@@ -15,7 +15,8 @@ def submit_charge(token):
     return require_value(result.get("value"), f"Submit succeeds: {result}")[0]
 
 def wait_for_calls():
-    require_value(wait_until(lambda: not execute_cli("calls", "list", "--ids").stdout.strip(), 60), "no call is open")
+    is_empty = lambda listing: listing.returncode == 0 and not listing.stdout.strip()
+    require_value(wait_until(lambda: is_empty(execute_cli("calls", "list", "--ids")), 60), "no call is open")
 
 def run_removal():
     start_cluster({"front": {"node_count": 1}, "payments": {"node_count": 2, "replicas": 1}}, flags=["-retention", "2s"])
