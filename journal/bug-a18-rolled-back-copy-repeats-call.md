@@ -13,6 +13,6 @@ and executes nothing until every listed peer that it knows has answered. Only th
 `init --force`, `retire` or the peer's removal from the directory ends the wait. That adds a condition to G2, which seed 44 of the scenario `faults` showed: its check of a healed subset now forces such an instance.
 Each cycle of the writer has two more stores to memory.
 
-**Still open.** A rollback passes if the lost commits reached only peers that the old content has never met and [has no call for](bug-rollback-before-new-peer-repeats-call.md), or no peer.
+**Still open.** A rollback passes if the lost commits reached only peers that the old content has never met and [has no call for](bug-rollback-before-new-peer-repeats-call.md), or [no peer](bug-unwitnessed-rollback-repeats-key.md).
 
 **Tests.** `TestRolledBackSingleCopyRepeatsNoCallWhileCalleeIsSilent`, `TestSingleCopyWithoutRestartProofExecutesNothingUntilPeerAnswers`. The tests of undetected rollbacks now force the start.

@@ -8,6 +8,6 @@
 
 **Fix.** The file `deployment` has a second copy, which a formed service takes instead of a new id. The same run then ended with one deployment.
 
-**Remains.** The loss of both files has the old result. The log would be the better location, but 0579392 could not read it then.
+**Remains.** The [loss of both files](bug-lost-deployment-files-split-service.md) has the old result. The log would be the better location, but 0579392 could not read it then.
 
 **Test.** `TestPartitionWithoutMembershipFilesKeepsDeploymentID`, which fails without the fix.

@@ -11,7 +11,7 @@ of the record with DNS. The names come from the directory, since the old record 
 
 **Cost.** Such a pair also waits after a reboot of both while a third node is listed but has never joined, or is [still listed after `callkernel force`](bug-forced-pair-waits-after-each-reboot.md). `status` names the node.
 
-**Limit.** A rollback of two disks to a time at which the third was a learner looks exactly like a reboot after a demotion. DNS needed [a second fix](bug-dns-pair-rollback-loses-row.md).
+**Limit.** A rollback of two disks to a time at which the third [was a learner](bug-two-rollbacks-ignore-former-learner.md) looks exactly like a reboot after a demotion. DNS needed [a second fix](bug-dns-pair-rollback-loses-row.md).
 Replication tolerates the rollback of a minority only.
 
 **Tests.** `TestRolledBackPairWaitsForThirdNode`, seen failing without the fix, and `testdata/bugs/remaining/two-rollbacks-ignore-third-replica`.

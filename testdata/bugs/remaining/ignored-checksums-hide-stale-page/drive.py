@@ -1,0 +1,27 @@
+"""The disk of a single copy loses the write of one page. Another program then writes to the stopped database, so PATH-checksums is ignored.
+The control omits that program."""
+import contextlib, os, sqlite3
+from cluster import IS_CONTROL, Cluster, report_result
+
+NODE = "payments-1"
+with Cluster([NODE]) as cluster:
+    database_path = cluster.get_database_path(NODE)
+    cluster.start_processes()
+    cluster.run_request(NODE, "update", sql="CREATE TABLE accounts AS SELECT 100 AS balance")
+    page_number = cluster.run_request(NODE, "view", sql="SELECT rootpage FROM sqlite_schema WHERE name = 'accounts'")[0][0]
+    cluster.stop_process(NODE)
+    with open(database_path, "r+b", buffering=0) as file:
+        page_bytes = int.from_bytes(os.pread(file.fileno(), 2, 16), "big")
+        offset = (page_number - 1) * page_bytes
+        old_page = os.pread(file.fileno(), page_bytes, offset)
+        cluster.start_processes()
+        cluster.run_request(NODE, "update", sql="UPDATE accounts SET balance = 40")
+        cluster.stop_process(NODE)
+        assert old_page != os.pread(file.fileno(), page_bytes, offset), f"page_number={page_number} was not checkpointed"
+        os.pwrite(file.fileno(), old_page, offset)
+    if not IS_CONTROL:
+        with contextlib.closing(sqlite3.connect(database_path)) as connection:
+            connection.execute("CREATE TABLE notes (body)")
+    reply = cluster.send_request(NODE, "view", sql="SELECT balance FROM accounts") if cluster.try_start(NODE) else {}
+expected = "balance 40, or an error"
+report_result(expected, expected if reply.get("value", [[40]]) == [[40]] else f"balance {reply['value'][0][0]}")
