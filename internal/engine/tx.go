@@ -15,7 +15,7 @@ var (
 	errTxEnded    = base.Errorf(base.CodeStatementDenied, "the Tx was used after its function returned")
 	errTxReadOnly = base.Errorf(base.CodeStatementDenied, "a call, signal, cancel or timer needs Update, not View")
 	errTxTooLarge = base.Errorf(base.CodeTransactionTooLarge,
-		"one transaction function can add %d calls and timers with %d MiB of payloads; split the work into several transactions",
+		"one transaction function can add %d calls, signals and timers with %d MiB of payloads; split the work into several transactions",
 		base.MaxTransactionCalls, base.MaxTransactionBytes>>20)
 )
 

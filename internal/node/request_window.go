@@ -15,6 +15,8 @@ const (
 	// submitOverheadBytes is about what the leader needs for a submission besides its payload, and waitBytes for a wait.
 	submitOverheadBytes = 32 << 10
 	waitBytes           = 8 << 10
+	// payloadFactor is about what the leader needs per byte of a payload: the frame, its copies until the commit, and their garbage.
+	payloadFactor = 4
 	// waitTimeSlice is how long a wait stays in a full window. The handler that would end it can depend on a wait that is not admitted.
 	waitTimeSlice = 4 * time.Second
 )
@@ -57,7 +59,7 @@ func (t *requestTable) forwardInWindow(ctx context.Context, message request, tar
 	if message.isForFormerOwner {
 		return t.forward(ctx, message, target)
 	}
-	n, waiter := t.node, &windowWaiter{byteCount: submitOverheadBytes + len(message.call.Payload)}
+	n, waiter := t.node, &windowWaiter{byteCount: submitOverheadBytes + payloadFactor*len(message.call.Payload)}
 	isLookup := message.condition.Kind == record.WaitForRevision && message.condition.MinRevision == 0
 	key := windowKey{message.instance, message.kind, message.kind == kindRead && !isLookup, message.kind == kindSubmit && message.isRepeated}
 	if key.isWait {

@@ -31,7 +31,7 @@ func TestSubmissionWaitsWhileWindowOfItsInstanceIsFull(t *testing.T) {
 	largeCtx, cancelLarge := context.WithCancel(t.Context())
 	defer cancelLarge()
 	for range 2 {
-		go forwardSubmit(largeCtx, "payments-1", "large", maxForwardedBytes/2)
+		go forwardSubmit(largeCtx, "payments-1", "large", 8<<20) // The leader needs 32 MiB for it, which is half of the window.
 		require.Equal(t, "large", receiveKey())
 	}
 	abandonedCtx, cancel := context.WithCancel(t.Context())
@@ -50,7 +50,7 @@ func TestFullSubmissionWindowDelaysNoOtherRequestKind(t *testing.T) {
 	table.conns["leader"], table.hasLeft = conn, func(string, string) bool { return false }
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	submission := request{kind: kindSubmit, call: protocol.CallRequest{Payload: make([]byte, maxForwardedBytes/2)}}
+	submission := request{kind: kindSubmit, call: protocol.CallRequest{Payload: make([]byte, maxForwardedBytes/2/payloadFactor)}}
 	repetition := submission
 	repetition.isRepeated = true
 	for _, message := range []request{repetition, repetition, submission, submission, {kind: kindCancel}, {kind: kindRead}, {kind: kindSignal}} {
