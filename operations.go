@@ -48,7 +48,7 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // The removal also deletes the instance's idempotency keys, so that a repeated [Method.Submit] would make a second call. In a service
 // with listed shards or one listed instance, Drain therefore returns [ErrDraining] without starting while a key is stored, and checks
 // again at its end. Move the shards and wait for the keys to expire, or use [Kernel.DrainAndAbandonKeys]. A key that only
-// [Config].FailureRetention keeps does not count, even if its call has been re-driven.
+// [Config].FailureRetention keeps does not count, unless its call has been re-driven.
 //
 // The instance keeps draining, across restarts too, until [Kernel.CancelDrain], or until it has left
 // a peer's directory and is listed again. A restart or a deploy needs no drain.

@@ -25,3 +25,17 @@ The same comparison with c95bce37. The host was contended in its third run, in w
 | The floor of `latency`, p50 in ms | 1.25, 1.31, 1.66 | 1.58, 2.08, 2.30 |
 
 A single call took 25%, 57% and 38% longer in the three pairs, and its floor 26%, 59% and 39%. Both benchmarks use replicas, so the 8 KiB of parity in each commit of a single copy were not measured.
+
+## With word summaries in the parity, and a task for each local request
+
+The same comparison with 08902c34, on an uncontended host. No run had a violation.
+
+| `testbed bench` | 0579392 | 08902c34 |
+|---|---|---|
+| `dense`, calls/s | 60,162, 72,026, 73,511 | 58,128, 62,642, 60,212 |
+| `latency`, p50 in ms | 2.11, 1.98, 1.90 | 2.37, 2.11, 2.37 |
+| Its floor | 1.42, 1.38, 1.31 | 1.66, 1.42, 1.63 |
+| `latency --replicas 1`, p50 in ms | 1.07, 0.99, 0.98 | 1.36, 1.36, 1.33 |
+| Its floor | 0.85, 0.77, 0.78 | 1.12, 1.15, 1.15 |
+
+Throughput is 3%, 13% and 18% lower in the three pairs. A single call takes 7 to 25% longer with replicas, and 27 to 37% longer with one copy. The floors are slower too, as before.

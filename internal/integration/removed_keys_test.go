@@ -66,7 +66,25 @@ func TestCallOfRemovedInstanceIsUnknownAtNodeThatSubmittedIt(t *testing.T) {
 
 func TestDrainAbandonsExpiredKeyWithItsFailedCall(t *testing.T) {
 	t.Parallel()
-	s := newRemovalService(t)
+	s, k, _ := startDrainBehindFailedCall(t)
+	require.NoError(t, k.DrainAndAbandonFailedCalls(s.ctx))
+}
+
+func TestDrainKeepsExpiredKeyOfRedrivenCall(t *testing.T) {
+	t.Parallel()
+	s, k, failedID := startDrainBehindFailedCall(t)
+	require.NoError(t, k.CancelDrain(s.ctx))
+	require.NoError(t, k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := tx.Redrive(ctx, failedID, callkernel.RedriveOptions{})
+		return err
+	}))
+	require.ErrorIs(t, k.DrainAndAbandonFailedCalls(s.ctx), base.ErrStoredKeys)
+}
+
+// startDrainBehindFailedCall returns once only a failed call, whose key has expired, keeps the drain of k from completing.
+func startDrainBehindFailedCall(t *testing.T) (s *ledgerService, k *callkernel.Kernel, failedID callkernel.CallID) {
+	t.Helper()
+	s = newRemovalService(t)
 	s.configs[0].Retention, s.configs[0].IdempotencyKeyRetention = time.Second, time.Second
 	s.configs[0].Setup = func(_ context.Context, k *callkernel.Kernel) error {
 		recordEntry.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) {
@@ -78,12 +96,13 @@ func TestDrainAbandonsExpiredKeyWithItsFailedCall(t *testing.T) {
 	s.startNodes(0, 1, 2)
 	s.waitUntil("the owner has a key", func() bool { return s.submitWithShortTimeout(0, movedKey) == nil })
 	s.waitUntil("the call has failed", func() bool {
-		for _, err := range s.nodes[0].ListKernels()[0].FindCalls(s.ctx, callkernel.CallFilter{Redrivable: true}) {
+		for found, err := range s.nodes[0].ListKernels()[0].FindCalls(s.ctx, callkernel.CallFilter{Redrivable: true}) {
+			failedID = found.CallID
 			return err == nil
 		}
 		return false
 	})
-	k := s.nodes[0].ListKernels()[0]
+	k = s.nodes[0].ListKernels()[0]
 	s.waitUntil("the drain names the failed call", func() bool { return errors.Is(k.Drain(s.ctx), base.ErrFailedCalls) })
-	require.NoError(t, k.DrainAndAbandonFailedCalls(s.ctx))
+	return s, k, failedID
 }

@@ -6,15 +6,16 @@ import "github.com/gulmarfreight/callkernel/internal/base"
 func (m *Machine) CheckKeysExpired() error {
 	hasMovableShards := !m.hasFixedShards() && (m.directory.HasListedShards(m.self.Service) || m.isOnlyInstance() || !m.meta.Keys.Released.IsEmpty())
 	if hasMovableShards && m.storage.HasKeysExcept(m.isRetainedOnlyAsFailure) {
-		return base.Errorf(base.CodeDraining, "%w (IdempotencyKeyRetention is %v)", base.ErrStoredKeys, m.limits.IdempotencyKeyRetention)
+		return base.Errorf(base.CodeDraining, "%w (IdempotencyKeyRetention is %v; a re-driven call keeps its key for FailureRetention)",
+			base.ErrStoredKeys, m.limits.IdempotencyKeyRetention)
 	}
 	return nil
 }
 
 // isRetainedOnlyAsFailure reports whether only FailureRetention keeps the call id, and with it its keys. The drain refuses such a
-// call separately, unless the operator abandons it.
+// call separately, unless the operator abandons it. That refusal omits a call with a re-drive, so its keys still count here.
 func (m *Machine) isRetainedOnlyAsFailure(id base.CallID) bool {
 	stored, err := m.ReadCall(&Draft{}, id)
 	expiresAt := stored.FinishedAt.Add(max(m.limits.IdempotencyKeyRetention, m.limits.Retention))
-	return err == nil && stored.State == base.StateFailed && expiresAt <= m.now.Wall
+	return err == nil && stored.State == base.StateFailed && stored.RedrivenAs.IsZero() && expiresAt <= m.now.Wall
 }
