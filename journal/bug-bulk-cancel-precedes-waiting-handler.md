@@ -3,7 +3,7 @@
 - **Found by:** the model tester `sagas`. It was a regression of [the order of parents and children](bug-bulk-cancel-books-through-fallback.md).
 - **Symptom:** Handlers waited for calls that were no children. The operator listed them first, but their calls were cancelled first, and 209 of 600 sent an invoice.
 - **Cause:** The command sorted all calls from the newest to the oldest.
-- **Fix:** Ids keep their order, except that children wait for their ancestors, and the unbound calls of an ordering key go first. A request holds only consecutive ids of one caller and method.
+- **Fix:** Ids keep their order, except that children wait for their ancestors, and the unbound calls of an ordering key go first. A request holds only consecutive ids of one method, whose [running calls go last](bug-cancel-by-ids-starts-waiting-calls.md).
 - **Cost:** Up to one request per id.
 - **Limit:** No record links such a call to the handler that waits for it, so [a filter cannot order the two](bug-filter-cancel-precedes-waiting-handler.md).
 - **Test:** `TestCancelPlanKeepsOrderOfIDs`, and `testdata/bugs/sagas/bulk-cancel-precedes-waiting-handler`.

@@ -215,13 +215,39 @@ func (p *cancelPlan) listBatches(ready []*plannedCall) [][]*plannedCall {
 	}
 	slices.SortFunc(others, func(a, b *plannedCall) int { return cmp.Compare(a.selectionIndex, b.selectionIndex) })
 	batches := [][]*plannedCall{first}
-	for index, call := range others {
-		if index == 0 || call.Instance != others[index-1].Instance || call.Method != others[index-1].Method {
-			batches = append(batches, nil)
-		}
-		batches[len(batches)-1] = append(batches[len(batches)-1], call)
+	for _, methodCalls := range splitConsecutiveCalls(others, func(call *plannedCall) string { return call.Method }) {
+		batches = append(batches, listMethodBatches(methodCalls)...)
 	}
 	return batches
+}
+
+// listMethodBatches orders calls of one method. The running ones go last, since the others would take their concurrency slots,
+// and keep their order across instances.
+func listMethodBatches(calls []*plannedCall) [][]*plannedCall {
+	var unbound, waiting, running []*plannedCall
+	for _, call := range calls {
+		switch {
+		case !call.isBound:
+			unbound = append(unbound, call)
+		case call.State != base.StateRunning:
+			waiting = append(waiting, call)
+		default:
+			running = append(running, call)
+		}
+	}
+	batches := append([][]*plannedCall{unbound, waiting}, splitConsecutiveCalls(running, func(call *plannedCall) string { return call.Instance })...)
+	return slices.DeleteFunc(batches, func(batch []*plannedCall) bool { return len(batch) == 0 })
+}
+
+// splitConsecutiveCalls splits calls at each change of the result of getKey.
+func splitConsecutiveCalls(calls []*plannedCall, getKey func(*plannedCall) string) (groups [][]*plannedCall) {
+	for index, call := range calls {
+		if index == 0 || getKey(call) != getKey(calls[index-1]) {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], call)
+	}
+	return groups
 }
 
 // sendRequests cancels calls, in their order on each instance.

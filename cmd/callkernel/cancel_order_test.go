@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -134,5 +135,24 @@ func TestCancelPlanKeepsOrderOfIDs(t *testing.T) {
 	}
 	plan := &cancelPlan{session: &session{}, selectedCalls: calls, keepsOrder: true}
 	plan.findAncestors(t.Context())
-	require.Equal(t, [][]*plannedCall{calls[3:], calls[:1], calls[1:3]}, plan.listBatches([]*plannedCall{calls[3], calls[2], calls[1], calls[0]}))
+	batches := plan.listBatches([]*plannedCall{calls[3], calls[2], calls[1], calls[0]})
+	require.Equal(t, [][]*plannedCall{calls[3:], calls[:1], calls[2:3], calls[1:2]}, batches)
+}
+
+func TestCancelPlanCancelsWaitingCallsOfMethodFirst(t *testing.T) {
+	t.Parallel()
+	var calls []*plannedCall
+	for index, call := range []adminapi.Record{
+		{Instance: "booking-1", State: callkernel.StateRunning, Bound: true},
+		{Instance: "booking-2", State: callkernel.StateRunning, Bound: true},
+		{Instance: "booking-1", State: callkernel.StatePending, Bound: true},
+		{Instance: "booking-2", State: callkernel.StatePending, Bound: true},
+		{Instance: "booking-1", State: callkernel.StatePending},
+	} {
+		call.CallID, call.Method, call.IsRoot = callkernel.CallID{Epoch: 1, Counter: base.RecordID(index + 1)}, "booking.book", true
+		calls = append(calls, newPlannedCall(&call))
+	}
+	plan := &cancelPlan{session: &session{}, selectedCalls: calls, keepsOrder: true}
+	plan.findAncestors(t.Context())
+	require.Equal(t, [][]*plannedCall{nil, calls[4:], calls[2:4], calls[:1], calls[1:2]}, plan.listBatches(calls))
 }
