@@ -252,9 +252,58 @@ func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
 	}
 }
 
+type childWait func(ctx context.Context, k *callkernel.Kernel, run *callkernel.Run, request int) error
+
 func TestRefusedChildFailsParentWithoutFallback(t *testing.T) {
+	for name, waitForChild := range map[string]childWait{
+		"RunChild": func(ctx context.Context, _ *callkernel.Kernel, run *callkernel.Run, request int) error {
+			_, err := charge.RunChild(ctx, run, "charge", request)
+			return err
+		},
+		"goroutine": func(ctx context.Context, k *callkernel.Kernel, run *callkernel.Run, request int) error {
+			child, err := charge.CallChild(ctx, run, "charge", request)
+			if err != nil {
+				return err
+			}
+			result := make(chan error)
+			go func() {
+				_, err := charge.Wait(ctx, k, child.ID())
+				result <- err
+			}()
+			return <-result
+		},
+		"goroutine during a sleep": func(ctx context.Context, k *callkernel.Kernel, run *callkernel.Run, request int) error {
+			child, err := charge.CallChild(ctx, run, "charge", request)
+			if err != nil {
+				return err
+			}
+			sleepContext, cancelSleep := context.WithCancel(ctx)
+			result := make(chan error, 1)
+			go func() {
+				defer cancelSleep()
+				_, err := charge.Wait(ctx, k, child.ID())
+				result <- err
+			}()
+			_ = run.Sleep(sleepContext, "sleep", time.Hour)
+			return <-result
+		},
+		"step": func(ctx context.Context, k *callkernel.Kernel, run *callkernel.Run, request int) error {
+			child, err := charge.CallChild(ctx, run, "charge", request)
+			if err != nil {
+				return err
+			}
+			_, err = callkernel.Do(ctx, run, "wait", func(ctx context.Context) (int, error) { return charge.Wait(ctx, k, child.ID()) })
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkRefusedChildFailsParent(t, waitForChild) })
+	}
+}
+
+func checkRefusedChildFailsParent(t *testing.T, waitForChild childWait) {
+	t.Helper()
 	undo, declineUndo := callkernel.NewMethod[int, int]("payments", "undo"), declineOnce()
-	var fallbackCount atomic.Int32
+	var fallbackCount, activeCount atomic.Int32
 	_, caller, callee := newPair(t)
 	startNode(callee, refundThenDeclineOnce(), handleRefund, func(k *callkernel.Kernel) {
 		undo.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 14, declineUndo() })
@@ -263,20 +312,25 @@ func TestRefusedChildFailsParentWithoutFallback(t *testing.T) {
 			return err
 		})
 	})
-	startNode(caller, handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
-		_, err := charge.RunChild(ctx, run, "charge", request)
-		if err == nil || ctx.Err() != nil || errors.Is(err, errDeclined) {
-			return err
-		}
-		fallbackCount.Add(1)
-		return nil
-	}))
+	startNode(caller, func(k *callkernel.Kernel) {
+		handleLong(book, func(ctx context.Context, run *callkernel.Run, request int) error {
+			activeCount.Add(1)
+			defer activeCount.Add(-1)
+			err := waitForChild(ctx, k, run, request)
+			if err == nil || ctx.Err() != nil || errors.Is(err, errDeclined) {
+				return callkernel.Permanent(err)
+			}
+			fallbackCount.Add(1)
+			return nil
+		})(k)
+	})
 	id := caller.WaitForState(kerneltest.Call(caller, book, 7), callkernel.StateFailed).CallID
 	id = redriveCall(t, caller, id, callkernel.RedriveOptions{}).NewCallID
 	_, err := book.Wait(t.Context(), caller.Kernel, id)
 	require.ErrorIs(t, err, callkernel.ErrRedriveRefused)
 	compensationID := findCallIDs(t, callee, callkernel.CallFilter{Method: "payments.undo", Redrivable: true})[0]
 	require.ErrorContains(t, err, compensationID.String())
+	require.Eventually(t, func() bool { return activeCount.Load() == 0 }, time.Minute, time.Millisecond, "the handler must return")
 
 	requireDone(t, callee, undo, redriveCall(t, callee, compensationID, callkernel.RedriveOptions{}).NewCallID, 7)
 	caller.WaitForState(redriveCall(t, caller, id, callkernel.RedriveOptions{}).NewCallID, callkernel.StateDone)

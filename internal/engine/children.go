@@ -21,8 +21,6 @@ type childState struct {
 	id base.CallID
 	// isReplayed says that an earlier attempt made the child, and isAwaited that a wait of this one has returned its result.
 	isReplayed, isAwaited bool
-	// hasEarlierFormat says that the step was replayed without a Sequence, so the handler may have gone on from any outcome of the child.
-	hasEarlierFormat bool
 	// isAbandoned says that the latest wait for the child had another outcome.
 	isAbandoned bool
 	// deferred is nil unless the step has IsDeferred.
@@ -41,7 +39,7 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 		case !saved.FailedChild.IsZero(): // An earlier attempt has completed the step, so the end of ctx must not fail it.
 			state.id, err = r.commitChild(context.WithoutCancel(ctx), record.Step{StepKey: key, FailedChild: saved.FailedChild}, request)
 		default:
-			state, err = childState{id: saved.GetChild(), isReplayed: true, hasEarlierFormat: saved.Sequence == 0}, r.checkChildMethod(saved, request.Method)
+			state, err = childState{id: saved.GetChild(), isReplayed: true}, r.checkChildMethod(saved, request.Method)
 			if err == nil && saved.IsDeferred {
 				state.deferred, err = r.addDeferredChild(key.Name, state.id, request)
 			}
@@ -53,6 +51,9 @@ func (r *Run) CallChild(ctx context.Context, name string, request *protocol.Call
 			r.children = map[string]childState{}
 		}
 		r.children[key.Name] = state
+		if !state.isReplayed || saved.Sequence != 0 {
+			r.childStepNames.Store(state.id, key.Name)
+		}
 		return nil
 	})
 	return child, err
@@ -128,7 +129,7 @@ func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) er
 		err := read(&call)
 		if err != nil && call.State != base.StateDone {
 			if base.GetCode(err) == base.CodeRedriveRefused {
-				if err := r.failIfChildIsRefused(child.stepName); err != nil {
+				if err := r.failIfChildIsRefused(child.ID); err != nil {
 					return err
 				}
 			}
@@ -142,6 +143,9 @@ func (r *Run) WaitForChild(ctx context.Context, child Child, read func(*Call) er
 // or was cancelled, it saves that the handler knows. A wait within a step needs no record, since the step has one.
 func (r *Run) noteChildEnd(id base.CallID, waitErr error) error {
 	if !attemptMark.isOnStack() || !r.inStep.CompareAndSwap(false, true) {
+		if base.GetCode(waitErr) == base.CodeRedriveRefused {
+			return cmp.Or(r.failIfChildIsRefused(id), waitErr)
+		}
 		return waitErr
 	}
 	defer r.inStep.Store(false)
@@ -153,7 +157,7 @@ func (r *Run) noteChildEnd(id base.CallID, waitErr error) error {
 		if err != nil || !stored.State.IsFinal() || stored.State == base.StateDone {
 			return cmp.Or(err, waitErr)
 		}
-		if err := r.failIfChildIsRefused(name); err != nil {
+		if err := r.failIfChildIsRefused(id); err != nil {
 			return err
 		}
 		if child.deferred != nil {
@@ -166,19 +170,19 @@ func (r *Run) noteChildEnd(id base.CallID, waitErr error) error {
 
 var errChildIsRefused = base.Errorf(base.CodeAttemptEnded, "the run has failed, because the re-drive of a child was refused: %w", context.Canceled)
 
-// failIfChildIsRefused fails the run if the child of the step name is a refused re-drive, and then returns the error for the handler.
+// failIfChildIsRefused fails the run if the call id is its child and a refused re-drive, and then returns the error for the handler.
 // The effects of that child's earlier run may stand, so the handler must not answer the refusal with a fallback.
-// No failure of the child is saved, so the next re-drive repeats it.
-func (r *Run) failIfChildIsRefused(name string) error {
-	child := r.children[name]
-	if child.id.IsZero() || child.hasEarlierFormat {
+// No failure of the child is saved, so the next re-drive repeats it. Any goroutine may call it.
+func (r *Run) failIfChildIsRefused(id base.CallID) error {
+	name, found := r.childStepNames.Load(id)
+	if !found {
 		return nil
 	}
-	stored, err := r.readChild(child.id)
+	stored, err := r.readChild(id)
 	if err != nil || stored.Error == nil || stored.Error.Code != base.CodeRedriveRefused || stored.GetOptions().Redrives.IsZero() {
 		return err
 	}
-	refusal := base.Errorf(base.CodeRedriveRefused, "the re-drive %s of the child step %q was refused: %s", child.id, name, stored.Error.Message)
+	refusal := base.Errorf(base.CodeRedriveRefused, "the re-drive %s of the child step %q was refused: %s", id, name, stored.Error.Message)
 	if err := r.apply(context.Background(), func() error {
 		r.engine.machine.FinishAttempt(r.attempt, nil, base.MarkPermanent(refusal))
 		return nil
@@ -186,6 +190,7 @@ func (r *Run) failIfChildIsRefused(name string) error {
 		return err
 	}
 	r.cancel(errChildIsRefused)
+	r.engine.post(notice(func() { r.resume(errChildIsRefused) })) // Another goroutine may have parked the attempt.
 	return errChildIsRefused
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,9 @@ type Run struct {
 	completedSteps map[string]bool
 	// children has the completed child steps, by their stored names.
 	children map[string]childState
+	// childStepNames maps the ids of children to their step names, for any goroutine. It omits steps that were replayed without a Sequence,
+	// since the handler may have gone on from any outcome of those.
+	childStepNames sync.Map
 	// deferredChildren is in the order of the CallChild steps.
 	deferredChildren atomic.Pointer[[]*deferredChild]
 	// childToRepeat is the step name of a deferred child that fences the attempt. It points to "" once the handler has returned.
