@@ -682,3 +682,15 @@ It judged these from their diffs.
 | `TestRolledBackPairWaitsForThirdNode` (9eca02e7) | Stricter, by one more required text |
 
 Afterwards, and without a second reader, `TestWaitAndCancelEndWithRemovalOfInstance` came to require `commit_unknown` instead of `unknown_call`, which [was the bug](bug-brief-omission-ends-wait.md).
+
+## Review by the model tester `last`
+
+| Change | Verdict |
+|---|---|
+| The four checks of 71ddb16c are restored | As strict as before it. The bugs that its refusal had closed are known issues again |
+| `TestExpiredCompensationIsReportedAndRedriven` (judged from the diff) | As strict, for a deliberate change. It adds that the filter skips the refund, but requires no notice of that |
+| `sagas/upgrade-refusal-selects-fallback` | Stricter in its result. **Looser** in allowing four re-drives after any failure; three are needed |
+| `remaining/failed-compensation-selects-fallback` | **Looser** in the state, and right: `done` required the fallback. It omits the remedy, which the tester measured: done, with one charge |
+| `files/vacuum-after-crash-stops-only-replica` | **Looser** than the tester's version, and justified: it accepts an outage until `adopt`, since the log can have commits that the file lacks. It does not cover `adopt` of such a file |
+
+Afterwards, and without a second reader, `TestCancelPlanKeepsOrderOfIDs` came to expect the unbound call of a method before its bound one, since the former order [was the bug](bug-cancel-by-ids-starts-waiting-calls.md).
