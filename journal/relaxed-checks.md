@@ -694,3 +694,15 @@ Afterwards, and without a second reader, `TestWaitAndCancelEndWithRemovalOfInsta
 | `files/vacuum-after-crash-stops-only-replica` | **Looser** than the tester's version, and justified: it accepts an outage until `adopt`, since the log can have commits that the file lacks. It does not cover `adopt` of such a file |
 
 Afterwards, and without a second reader, `TestCancelPlanKeepsOrderOfIDs` came to expect the unbound call of a method before its bound one, since the former order [was the bug](bug-cancel-by-ids-starts-waiting-calls.md).
+
+## Checks that changed with the last fixes of cancels and windows
+
+The model tester `windows` had written none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestWaitAndCancelEndWithRemovalOfInstance` requires `commit_unknown` (1d0a790a) | As strict. The former code denied a call that could still take effect |
+| Two tests fill a window with a quarter of the payload (df3d9949) | As strict |
+| `TestCancelPlanKeepsOrderOfIDs` expects a method's unbound call first (c301b379) | Exact, but the order that it gave up [had a use](bug-cancel-by-ids-precedes-handler-of-same-method.md) |
+
+The handler of `TestRefusedChildFailsParentWithoutFallback` marks its error as permanent since b16c853b. That has no second reader.

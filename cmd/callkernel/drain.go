@@ -60,7 +60,8 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 	hasKeys := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasKeys }
 	if index := slices.IndexFunc(replies, hasKeys); err == nil && index >= 0 {
 		return newExitError(exitUnhealthy, "removing %s would delete idempotency keys, so a repeated request would make a second call; "+
-			"move its shards while it is not draining and wait for IdempotencyKeyRetention, or pass --abandon-keys", replies[index].Instance)
+			"move its shards while it is not draining and wait for IdempotencyKeyRetention (FailureRetention for a re-driven call), "+
+			"or pass --abandon-keys", replies[index].Instance)
 	}
 	hasFailedCalls := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasFailedCalls }
 	if index := slices.IndexFunc(replies, hasFailedCalls); err == nil && index >= 0 {
