@@ -15,7 +15,7 @@ type delivery struct {
 
 // planDeliveries applies faults to each message of frame. Messages without a fault of their own
 // stay together in the first delivery.
-func (l *Layer) planDeliveries(key link, faults Faults, frame wire.Frame) []delivery {
+func (l *Layer) planDeliveries(key link, faults Faults, frame wire.Frame, mayCapture bool) []delivery {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	frameDelay := faults.Delay + l.drawDuration(faults.Jitter)
@@ -26,7 +26,7 @@ func (l *Layer) planDeliveries(key link, faults Faults, frame wire.Frame) []deli
 	}
 	inOrder := wire.Frame{Header: frame.Header}
 	for _, message := range frame.Messages {
-		l.maybeCaptureLocked(key, faults, frame.Header, message)
+		l.maybeCaptureLocked(key, faults, frame.Header, message, mayCapture)
 		if l.drawFault(faults.Loss, &l.counters.Dropped) {
 			continue
 		}
@@ -49,9 +49,9 @@ func (l *Layer) planDeliveries(key link, faults Faults, frame wire.Frame) []deli
 	return deliveries
 }
 
-func (l *Layer) maybeCaptureLocked(key link, faults Faults, header wire.Header, message wire.Message) {
+func (l *Layer) maybeCaptureLocked(key link, faults Faults, header wire.Header, message wire.Message, mayCapture bool) {
 	_, isHello := message.(*wire.Hello) // TLS rules out the replay of a handshake.
-	if isHello || len(l.captures) >= l.maxCaptures || !l.drawFault(faults.Capture, &l.counters.Captured) {
+	if isHello || len(l.captures) >= l.maxCaptures || !l.drawFault(faults.Capture, &l.counters.Captured) || !mayCapture {
 		return
 	}
 	l.addCaptureLocked(capture{link: key, frame: encodeAlone(header, message), replayDelay: faults.ReplayDelay})

@@ -207,6 +207,18 @@ func TestForgetCaptures(t *testing.T) {
 	})
 }
 
+func TestForgetCapturesCoversMessagesInFlight(t *testing.T) {
+	runInBothDirections(t, func(t *testing.T, f *fixture, direction Direction) {
+		f.layer.SetFaults(AllPeers, direction, Faults{Capture: 1})
+		f.layer.ForgetCaptures("docks-1")
+		f.transferProbes(direction)
+		assert.Equal(t, 1, f.layer.ReplayCaptures(1))
+		f.layer.ForgetCaptures(peerName)
+		f.transferProbes(direction)
+		assert.Zero(t, f.layer.ReplayCaptures(1))
+	})
+}
+
 func TestObserversSeeSendsBeforeFaultsAndReceivesAfter(t *testing.T) {
 	var history checker.History
 	receivedCount := 0

@@ -72,6 +72,8 @@ type connection struct {
 	peer          atomic.Pointer[string]
 	isEstablished atomic.Bool
 	isClosed      atomic.Bool
+	// precedesReplacement is set by Layer.ForgetCaptures. The messages of such a connection are not captured.
+	precedesReplacement atomic.Bool
 	// receiveMutex serializes HandleFrame, which alarms also call, and orders it before HandleClose.
 	receiveMutex sync.Mutex
 }
@@ -100,7 +102,7 @@ func (c *connection) transferFrame(direction Direction, data []byte) {
 		}
 		return
 	}
-	for _, planned := range c.network.layer.planDeliveries(key, faults, frame) {
+	for _, planned := range c.network.layer.planDeliveries(key, faults, frame, !c.precedesReplacement.Load()) {
 		if planned.delay == 0 {
 			c.deliverFrame(direction, planned.frame)
 		} else {

@@ -35,11 +35,20 @@ func (l *Layer) ReplayCaptures(limit int) int {
 
 // ForgetCaptures discards the captured messages to and from peer. Call it on every layer when the
 // database of peer is replaced, and with AllPeers on that instance's own layer: TLS does not let a
-// message about lost commits into a later connection.
+// message about lost commits into a later connection. Such messages can still be in flight, so the open connections to peer
+// capture no more.
 func (l *Layer) ForgetCaptures(peer string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.captures = slices.DeleteFunc(l.captures, func(entry capture) bool { return peer == AllPeers || entry.peer == peer })
+	if l.network == nil {
+		return
+	}
+	for _, wrapped := range l.network.connections.Range {
+		if c := wrapped.(*connection); peer == AllPeers || c.getPeer() == peer {
+			c.precedesReplacement.Store(true)
+		}
+	}
 }
 
 func (l *Layer) addCaptureLocked(entry capture) {
