@@ -7,6 +7,5 @@
 - **Rejected:** Applying the link to a sealed file would refuse the restore of a copy from the last shutdown.
 - **Fix:** The first commit after the `Open` of a sealed file is followed by a checkpoint, before it is confirmed.
 - **Cost:** One checkpoint per start.
-- **Limits:** A reader that blocks this checkpoint leaves the seal until the next one. `callkernel backup` does not compare the file with the link, so it omits the commits of
-  [a deleted WAL](bug-backup-omits-deleted-wal.md). No fix was attempted for that.
+- **Later fixes:** [A reader that blocks this checkpoint](bug-reader-at-restart-hides-deleted-wal.md), and [`callkernel backup`](bug-backup-omits-deleted-wal.md).
 - **Tests:** `TestWALThatWasDeletedAfterRestartAndCrashIsReported` and `testdata/bugs/files/deleted-wal-after-restart-drops-commits`, both seen failing without the fix.

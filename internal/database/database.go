@@ -75,8 +75,8 @@ type DB struct {
 	maxChangedBytes int64
 	tooLargeErr     error
 
-	// isFileSealed holds from the Open of a sealed single copy until its first commit.
-	isFileSealed  bool
+	// mayBeSealed holds from the Open of a single copy until its first commit. Any checkpoint before that can copy a seal from the WAL.
+	mayBeSealed   bool
 	inTransaction bool
 	// function is the Tx of the running RunFunction, or nil.
 	function  *Tx
@@ -189,11 +189,7 @@ func (db *DB) openWriter(files fileSet, cacheBytes int) (err error) {
 	if err := db.checkpointer.start(db.pageBytes); err != nil || files.vfs != "" {
 		return err
 	}
-	if db.replica == nil { // The first checkpoint may have copied a seal from the WAL.
-		if db.isFileSealed, err = files.isSealed(); err != nil {
-			return err
-		}
-	}
+	db.mayBeSealed = db.replica == nil
 	return errors.Join(db.writer.PinFiles(), db.presence.RecordFiles(files.path, files.path+walSuffix))
 }
 

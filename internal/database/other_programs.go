@@ -42,6 +42,22 @@ func chooseLatestWAL(header *pagefile.Header, walBytes int64) string {
 // adoptCheckpointedPages applies the link to file, the database of f. It fails if the WAL was deleted without a checkpoint.
 func (f fileSet) adoptCheckpointedPages(file base.File, header *pagefile.Header, walBytes int64) error {
 	err := f.useFile(walLinkSuffix, func(wal base.File) error { return pagefile.AdoptCheckpointedPages(file, wal) })
+	return f.describeMissingCommits(err, file, header, walBytes)
+}
+
+// checkCheckpointedPages is adoptCheckpointedPages without writes, for a caller with a snapshot. That snapshot keeps a running
+// writer from emptying its WAL again, so the size of the WAL is read after the comparison.
+func (f fileSet) checkCheckpointedPages(file base.File, header *pagefile.Header) error {
+	err := f.useFile(walLinkSuffix, func(wal base.File) error { return pagefile.CheckCheckpointedPages(file, wal) })
+	walBytes, sizeErr := f.getFileSize(walSuffix)
+	if sizeErr != nil {
+		return sizeErr
+	}
+	return f.describeMissingCommits(err, file, header, walBytes)
+}
+
+// describeMissingCommits takes the result err of a comparison with the link. It ignores pagefile.ErrMissingCommits if the link is outdated.
+func (f fileSet) describeMissingCommits(err error, file base.File, header *pagefile.Header, walBytes int64) error {
 	if !errors.Is(err, pagefile.ErrMissingCommits) {
 		return err
 	}
@@ -53,28 +69,36 @@ func (f fileSet) adoptCheckpointedPages(file base.File, header *pagefile.Header,
 		err, f.path+walLinkSuffix, f.path+walSuffix)
 }
 
-func (f fileSet) isSealed() (isSealed bool, _ error) {
-	err := f.runWithoutLayer(func(conn *connection) error {
-		header, err := pagefile.ReadHeader(conn.GetDatabaseFile())
-		isSealed = header.IsSealed()
-		return err
-	})
-	return isSealed, err
-}
-
 // adoptForeignFrames follows a commit. Another program's frames get their checksums only in the kernel's checkpoint. After
-// a crash, any program that closes the database would copy them without, so they leave the WAL at once. So does
-// the commit that removes a seal: a sealed file cannot be told from a restored copy, to which the link does not apply.
+// a crash, any program that closes the database would copy them without, so they leave the WAL at once.
 func (db *DB) adoptForeignFrames() {
-	if !db.layer.FollowsForeignCommit && (!db.isFileSealed || db.layer.DurableCommitCount == 0) {
+	if !db.layer.FollowsForeignCommit {
 		return
 	}
-	if db.layer.FollowsForeignCommit {
-		db.checkpointer.shouldTruncate.Store(true)
-	}
-	if db.layer.FollowsForeignCommit, db.isFileSealed = false, false; db.writer.CanCheckpoint() {
+	db.checkpointer.shouldTruncate.Store(true)
+	if db.layer.FollowsForeignCommit = false; db.writer.CanCheckpoint() {
 		_ = db.recordFailure(db.checkpointer.checkpoint()) // The commit has succeeded, and Err reports the failure.
 	}
+}
+
+// removeSeal follows a commit, which has put an unsealed page 1 into the WAL. A sealed file cannot be told from a restored copy, to
+// which the link does not apply. The checkpoint normally replaces page 1, but a reader can block it.
+func (db *DB) removeSeal() error {
+	if !db.mayBeSealed || db.layer.DurableCommitCount == 0 || db.fatalErr != nil {
+		return nil
+	}
+	file := db.writer.GetDatabaseFile()
+	header, err := pagefile.ReadHeader(file)
+	if err == nil && header.IsSealed() && db.writer.CanCheckpoint() {
+		err = db.checkpointer.checkpoint()
+	}
+	if err == nil {
+		err = pagefile.RemoveSeal(file)
+	}
+	if db.mayBeSealed = err != nil; pagefile.IsDiskFull(err) {
+		return nil // The next commit repeats it.
+	}
+	return err
 }
 
 // sealSharedDatabase follows the close of a single copy's writer, which seals the file only if it is the last connection.

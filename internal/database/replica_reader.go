@@ -82,13 +82,19 @@ func (r *Reader) checkSnapshot(ctx context.Context, source *connection) (expecte
 	return expected, r.checkFollowerSnapshot(source, label)
 }
 
-// checkSingleCopyWAL fails if the snapshot on source ends at a damaged frame.
+// checkSingleCopyWAL fails if the snapshot on source ends at a damaged frame, or lacks the commits of a deleted WAL.
 func (r *Reader) checkSingleCopyWAL(source *connection, header *pagefile.Header) error {
 	walBytes, err := r.files.getFileSize(walSuffix)
 	if err != nil {
 		return err
 	}
-	err = r.files.useFile(chooseLatestWAL(header, walBytes), func(wal base.File) error {
+	latestSuffix := chooseLatestWAL(header, walBytes)
+	if latestSuffix == walLinkSuffix {
+		if err := r.files.checkCheckpointedPages(source.GetDatabaseFile(), header); err != nil {
+			return err
+		}
+	}
+	err = r.files.useFile(latestSuffix, func(wal base.File) error {
 		return pagefile.CheckIndexedWAL(wal, source.CountWALFrames())
 	})
 	if base.GetCode(err) == base.CodeCorrupt {

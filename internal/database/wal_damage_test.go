@@ -6,10 +6,12 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
 // commitNamedItems commits the items "item-1" to "item-3" one by one, and returns the path of their open database.
@@ -182,4 +184,52 @@ func TestCheckpointThatOmitsUnindexedLastCommitIsAccepted(t *testing.T) {
 	copyFile(t, sourcePath+walSuffix, path+walLinkSuffix)
 	_, err := Open(Options{Path: path})
 	requireCode(t, base.CodeCorrupt, err)
+}
+
+func TestBackupReportsWALThatWasDeletedAfterCrash(t *testing.T) {
+	sourcePath := commitNamedItems(t)
+	backUp := func(path, backupPath string) error {
+		reader, err := OpenReader(path)
+		require.NoError(t, err)
+		return errors.Join(reader.Backup(t.Context(), backupPath), reader.Close())
+	}
+	for _, isMerged := range []bool{false, true} {
+		path, backupPath := copyWithWALLink(t, sourcePath), newTestPath(t)
+		if isMerged {
+			runOtherProgram(t, path, selectItems)
+		} else {
+			require.NoError(t, os.Remove(path+walSuffix))
+			err := backUp(path, backupPath)
+			requireCode(t, base.CodeCorrupt, err)
+			require.ErrorContains(t, err, walLinkSuffix)
+			require.NoError(t, os.Rename(path+walLinkSuffix, path+walSuffix))
+		}
+		require.NoError(t, backUp(path, backupPath))
+		require.Equal(t, []int64{1, 2, 3}, readItems(t, openTestReader(t, backupPath)))
+	}
+}
+
+func TestReaderDuringRestartDoesNotHideDeletedWAL(t *testing.T) {
+	sourcePath := newTestPath(t)
+	require.NoError(t, openTestDB(t, Options{Path: sourcePath}).Close())
+	other, err := openConnection(sqlite.Options{Path: sourcePath, Access: sqlite.ReadWrite, Sleep: time.Sleep})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, other.close()) }()
+	require.NoError(t, other.exec("BEGIN; "+selectItems))
+	db, err := Open(Options{Path: sourcePath})
+	require.NoError(t, err)
+	defer db.Close()
+	for id := range int64(3) {
+		commitStatement(t, db, insertItem, id+1)
+	}
+	itemCount, err := queryValue[int64](other, "SELECT count(*) FROM items")
+	require.NoError(t, err)
+	require.Zero(t, itemCount, "the reader keeps its snapshot")
+
+	path := copyWithWALLink(t, sourcePath)
+	require.NoError(t, os.Remove(path+walSuffix))
+	_, err = Open(Options{Path: path})
+	requireCode(t, base.CodeCorrupt, err)
+	require.NoError(t, os.Rename(path+walLinkSuffix, path+walSuffix))
+	require.Equal(t, []int64{1, 2, 3}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
 }

@@ -63,6 +63,7 @@ func (db *DB) Commit() error {
 	case err == nil:
 		db.inTransaction = false
 		db.adoptForeignFrames()
+		_ = db.recordFailure(db.removeSeal()) // The commit has succeeded, and Err reports the failure.
 		return nil
 	case db.hookErr != nil:
 		if err, db.hookErr = db.hookErr, nil; !isRecoverable(base.GetCode(err)) {

@@ -24,22 +24,31 @@ var ErrMissingCommits = errors.New("the database lacks commits of its deleted WA
 // A kill can keep the last commit out of the WAL index, and so out of another program's checkpoint. That commit is unconfirmed, so it
 // may be missing, unless it is synced and no earlier commit shows a checkpoint.
 func AdoptCheckpointedPages(database base.File, wal io.ReaderAt) error {
+	return compareWithWAL(database, wal, true)
+}
+
+// CheckCheckpointedPages is AdoptCheckpointedPages without writes.
+func CheckCheckpointedPages(database base.File, wal io.ReaderAt) error {
+	return compareWithWAL(database, wal, false)
+}
+
+func compareWithWAL(database base.File, wal io.ReaderAt, shouldAdopt bool) error {
 	header, err := ReadHeader(database)
 	if err != nil {
 		return err
 	}
 	pageBytes := header.GetPageBytes()
 	frames, last := findLatestFrames(wal, pageBytes, math.MaxInt)
-	err = adoptFrames(database, wal, pageBytes, frames)
+	err = compareWithFrames(database, wal, pageBytes, frames, shouldAdopt)
 	if !errors.Is(err, ErrMissingCommits) || last.firstIndex == 0 && last.hasSyncMarker {
 		return err
 	}
 	frames, _ = findLatestFrames(wal, pageBytes, last.firstIndex)
-	return adoptFrames(database, wal, pageBytes, frames)
+	return compareWithFrames(database, wal, pageBytes, frames, shouldAdopt)
 }
 
-// adoptFrames is AdoptCheckpointedPages for a result of findLatestFrames.
-func adoptFrames(database base.File, wal io.ReaderAt, pageBytes int, frames map[uint32]int) error {
+// compareWithFrames is compareWithWAL for a result of findLatestFrames.
+func compareWithFrames(database base.File, wal io.ReaderAt, pageBytes int, frames map[uint32]int, shouldAdopt bool) error {
 	framePage, isChanged := make([]byte, pageBytes), false
 	delete(frames, 1) // Its checksum would hide a write from HasForeignWrite.
 	size, err := database.Size()
@@ -58,7 +67,7 @@ func adoptFrames(database base.File, wal io.ReaderAt, pageBytes int, frames map[
 			if !isEqual && isPageValid(number, page) {
 				missingErr = ErrMissingCommits
 			}
-			if !isEqual || isPageValid(number, framePage) {
+			if !shouldAdopt || !isEqual || isPageValid(number, framePage) {
 				return false, nil
 			}
 			stampPage(number, page) // It is written even if it was valid, since an earlier attempt's sync may have failed.

@@ -34,6 +34,17 @@ func SealThroughWAL(database, wal base.File, frameCount int) error {
 	return errors.Join(writeAt(wal, frame, getFrameOffset(frameCount, pageBytes)), wal.Sync())
 }
 
+// RemoveSeal clears the seal of database, if it has one, and syncs that. No page changes for a reader. No checkpoint may be running.
+func RemoveSeal(database base.File) error {
+	if header, err := ReadHeader(database); err != nil || !header.IsSealed() {
+		return err
+	}
+	if err := UpdateHeader(database, func(header *Header) { header.setSealed(false) }); err != nil {
+		return err
+	}
+	return describeSyncError(database.Sync())
+}
+
 // readFirstPage reads the latest version of page 1 into the page of frame.
 func readFirstPage(database, wal base.File, frameCount int, frame []byte) error {
 	page := frame[frameHeaderBytes:]
