@@ -28,7 +28,8 @@ var ErrCheckpoint = errors.New("checkpoint")
 //
 // The WAL restarts only at a moment when no reader uses it, which overlapping readers never offer by
 // themselves. So the writer waits briefly for short readers, and if the WAL still grows, new Views
-// wait for the running ones. A reader that outlasts both lets the WAL grow until it ends.
+// wait for the running ones. If the writer was too busy to use that pause, it waits for them too during the next one.
+// A reader that outlasts a pause lets the WAL grow until it ends.
 type checkpointer struct {
 	files fileSet
 	// replica is nil for a single copy.
@@ -127,6 +128,10 @@ func (c *checkpointer) maintain() error {
 		c.conn.CountUncopiedFrames() > c.thresholdFrames/largeCommitDivisor && c.startCopy() {
 		return nil
 	}
+	if c.walFrames >= c.pauseFrames && c.readers.hasMissedPause() {
+		c.pauseFrames = 2 * c.walFrames
+		c.readers.pauseAndWait()
+	}
 	return c.checkpoint()
 }
 
@@ -175,6 +180,7 @@ func (c *checkpointer) checkpoint() error {
 	if c.shouldTruncate.Swap(false) {
 		mode = sqlite.TruncateWAL
 	}
+	wasDrained := c.readers.isDrained() // A View that ends during the attempt can still block it.
 	copiedFrames, err := c.copyFrames(mode, 0)
 	// Without progress since the last attempt, the same long reader blocks, and waiting is useless.
 	if sqlite.GetClass(err) == sqlite.ClassBusy && copiedFrames != c.copiedFrames {
@@ -189,7 +195,7 @@ func (c *checkpointer) checkpoint() error {
 	case err == nil:
 		c.recordCompletion(copiedFrames)
 	case class == sqlite.ClassBusy:
-		c.recordBlockedAttempt(copiedFrames)
+		c.recordBlockedAttempt(copiedFrames, wasDrained)
 	case class != sqlite.ClassFull:
 		// Until the writer stops, reads must not rely on the pages that the failure may have lost.
 		c.conn.ResetCheckpointProgress()
@@ -226,14 +232,14 @@ func (c *checkpointer) recordCompletion(copiedFrames int) {
 	c.readers.resume()
 }
 
-func (c *checkpointer) recordBlockedAttempt(copiedFrames int) {
+func (c *checkpointer) recordBlockedAttempt(copiedFrames int, wasDrained bool) {
 	c.stats.BlockedCheckpoints++
 	c.copiedFrames = copiedFrames
 	switch {
-	case c.readers.isDrained():
+	case wasDrained && c.readers.isDrained():
 		c.readers.resume() // The blocking reader is not a View.
 	case c.walFrames >= c.pauseFrames:
 		c.pauseFrames = 2 * c.walFrames
-		c.readers.pause(c.requestMaintenance)
+		c.readers.pause(c.requestMaintenance, drainedTimeout)
 	}
 }

@@ -4,11 +4,14 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	sqlite3 "modernc.org/sqlite/lib"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 const (
@@ -30,33 +33,48 @@ func repeatConcurrently(t *testing.T, goroutineCount int, action func()) {
 	}
 }
 
+// The clock is fake, so only transactionDuration decides whether the writer reaches a pause in time.
 func TestWALStaysBoundedUnderOverlappingViews(t *testing.T) {
-	db := openTestDB(t, Options{CheckpointPages: testCheckpointPages})
-	// Each View lasts until another has started, or until it is clear that none can.
-	handoff := make(chan struct{})
-	repeatConcurrently(t, 2, func() {
-		assert.NoError(t, db.View(context.WithoutCancel(t.Context()), func(*Tx) error {
-			time.Sleep(2 * readerWaitTimeout)
-			select {
-			case handoff <- struct{}{}:
-			default:
-			}
-			select {
-			case <-handoff:
-			case <-time.After(4 * readerWaitTimeout):
-			}
-			return nil
-		}))
-	})
-	for range 200 {
-		commitStatement(t, db, insertLargeItem)
-		// The bound must not depend on how fast this machine commits while the Views end.
-		for db.readers.isPausedWithSnapshots() {
-			time.Sleep(time.Millisecond)
-		}
-		require.Less(t, db.GetStats().WALBytes, 12*testWALLimitBytes)
+	for name, transactionDuration := range map[string]time.Duration{"short transactions": 0, "long transactions": 2 * pauseTimeout} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				options := newHookedOptions(newTestPath(t), base.FileHooks{BeforeSync: func(string) error {
+					time.Sleep(time.Millisecond)
+					return nil
+				}})
+				options.CheckpointPages = testCheckpointPages
+				db := openTestDB(t, options)
+				startOverlappingViews(t, db)
+				for range 200 {
+					time.Sleep(transactionDuration)
+					commitStatement(t, db, insertLargeItem)
+					// The bound must not depend on how many commits fit into the time in which the Views end.
+					for db.readers.isPausedWithSnapshots() {
+						time.Sleep(time.Millisecond)
+					}
+					require.Less(t, db.GetStats().WALBytes, 4*testWALLimitBytes)
+				}
+				require.Positive(t, db.GetStats().BlockedCheckpoints)
+			})
+		})
 	}
-	require.Positive(t, db.GetStats().BlockedCheckpoints)
+}
+
+// startOverlappingViews repeats two Views that end alternately, further apart than the writer waits for readers.
+// The offset of 1 ns keeps a View from ending at the same instant as a step of the writer.
+func startOverlappingViews(t *testing.T, db *DB) {
+	t.Helper()
+	const period = 6 * readerWaitTimeout
+	for _, offset := range []time.Duration{time.Nanosecond, period/2 + time.Nanosecond} {
+		origin := time.Now().Add(offset - period)
+		repeatConcurrently(t, 1, func() {
+			assert.NoError(t, db.View(context.WithoutCancel(t.Context()), func(*Tx) error {
+				time.Sleep(period - time.Since(origin)%period)
+				return nil
+			}))
+		})
+	}
+	synctest.Wait()
 }
 
 func (p *readerPool) isPausedWithSnapshots() bool {

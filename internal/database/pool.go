@@ -35,8 +35,11 @@ type readerPool struct {
 	// isPaused is cleared by resume, or at the latest by resumeAlarm.
 	isPaused    bool
 	resumeAlarm base.Alarm
-	// onDrained is called, with mutex held, when the last snapshot of a pause ends.
-	onDrained func()
+	// onDrained is called, with mutex held, when the last snapshot of a pause ends. The pause ends drainedDuration later.
+	onDrained       func()
+	drainedDuration time.Duration
+	// wasPauseMissed is set if the latest pause timed out after its last snapshot had ended, until the next resume.
+	wasPauseMissed bool
 }
 
 func newReaderPool(files fileSet, connect func() (*connection, error)) *readerPool {
@@ -105,23 +108,48 @@ func (p *readerPool) release(ticket *snapshotTicket, conn *connection) {
 	}
 	p.releaseTicketLocked(ticket)
 	if p.activeCount == 0 && p.isPaused {
-		p.resumeAlarm.Reset(drainedTimeout)
+		p.resumeAlarm.Reset(p.drainedDuration)
 		p.onDrained()
 	}
 }
 
-// pause delays new snapshots until resume or a timeout, if any snapshot is running.
-func (p *readerPool) pause(onDrained func()) {
+// pause delays new snapshots until resume or a timeout, if any snapshot is running. It reports whether a pause has begun.
+func (p *readerPool) pause(onDrained func(), drainedDuration time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isPaused && p.activeCount > 0 && !p.isClosed {
-		p.isPaused, p.resumeAlarm, p.onDrained = true, p.scheduler.AfterFunc(pauseTimeout, p.resume), onDrained
+	if p.isPaused || p.activeCount == 0 || p.isClosed {
+		return false
 	}
+	p.isPaused, p.wasPauseMissed, p.onDrained, p.drainedDuration = true, false, onDrained, drainedDuration
+	p.resumeAlarm = p.scheduler.AfterFunc(pauseTimeout, p.expirePause)
+	return true
+}
+
+// pauseAndWait is pause for a writer that waits, for at most pauseTimeout, until the running snapshots have ended.
+func (p *readerPool) pauseAndWait() {
+	drained := p.scheduler.NewSignal()
+	if p.pause(drained.Notify, pauseTimeout) {
+		_ = base.WaitWithTimeout(context.Background(), p.scheduler, drained, pauseTimeout) // The context cannot end.
+	}
+}
+
+func (p *readerPool) expirePause() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.wasPauseMissed = p.isPaused && p.activeCount == 0
+	p.resumeLocked()
+}
+
+func (p *readerPool) hasMissedPause() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.wasPauseMissed
 }
 
 func (p *readerPool) resume() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.wasPauseMissed = false
 	p.resumeLocked()
 }
 
