@@ -33,7 +33,7 @@ type call struct {
 	Progress        string            `json:"progress,omitempty"`
 	CancelRequested bool              `json:"cancel_requested,omitempty"`
 	RedrivenAs      callkernel.CallID `json:"redriven_as,omitzero"`
-	// Stopped is set in the answer to a cancel, once the call is final.
+	// Stopped is set in the answer to a cancel, once the call, or its latest re-drive, is final.
 	Stopped  *bool           `json:"stopped,omitempty"`
 	Response json.RawMessage `json:"response,omitempty"`
 	// ResponseError replaces a Response that JSON cannot represent.
@@ -100,12 +100,12 @@ func (h *handler) waitUntilFinal(ctx context.Context, status callkernel.Status, 
 	return status
 }
 
-func (h *handler) writeCall(writer http.ResponseWriter, request *http.Request, status callkernel.Status, isStopped *bool) error {
+func (h *handler) writeCall(writer http.ResponseWriter, request *http.Request, status callkernel.Status) error {
 	described, err := h.describeCall(request.Context(), status)
 	if err != nil {
 		return err
 	}
-	if described.Stopped = isStopped; status.State.IsFinal() {
+	if status.State.IsFinal() {
 		return writeJSON(writer, http.StatusOK, described)
 	}
 	return writeJSON(writer, http.StatusAccepted, described)
@@ -142,7 +142,7 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return callReadError{err, id}
 	}
-	return h.writeCall(writer, request, h.waitUntilFinal(ctx, status, durations["wait"]), nil)
+	return h.writeCall(writer, request, h.waitUntilFinal(ctx, status, durations["wait"]))
 }
 
 func (h *handler) serveGet(writer http.ResponseWriter, request *http.Request) error {
@@ -154,7 +154,7 @@ func (h *handler) serveGet(writer http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	return h.writeCall(writer, request, h.waitUntilFinal(request.Context(), status, durations["wait"]), nil)
+	return h.writeCall(writer, request, h.waitUntilFinal(request.Context(), status, durations["wait"]))
 }
 
 // serveWatch writes one line for each status. An error after the first line breaks the connection, so that the client
@@ -204,19 +204,58 @@ func (h *handler) serveCancel(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	status, err := h.findCall(request)
-	// The request also prevents a re-drive of a call that has failed or expired. CancelRequested may stem from a deadline, which does not.
-	if err == nil && status.State != callkernel.StateDone {
-		if _, err = runWithTimeout(ctx, func(ctx context.Context) (callkernel.CancelID, error) { return h.node.Cancel(ctx, status.CallID) }); err == nil {
-			status, err = h.getStatus(ctx, status.CallID)
-		}
+	if err == nil {
+		status, err = h.cancelCall(ctx, status)
 	}
 	if err != nil {
 		return err
 	}
-	if status = h.waitUntilFinal(ctx, status, durations["wait"]); status.State.IsFinal() {
-		return h.writeCall(writer, request, status, new(status.State == callkernel.StateCancelled))
+	latest, err := h.cancelRedrives(ctx, status)
+	if err != nil {
+		return err
 	}
-	return h.writeCall(writer, request, status, nil)
+	if latest = h.waitUntilFinal(ctx, latest, durations["wait"]); latest.CallID == status.CallID {
+		status = latest
+	}
+	described, err := h.describeCall(ctx, status)
+	if err != nil {
+		return err
+	}
+	if !latest.State.IsFinal() {
+		return writeJSON(writer, http.StatusAccepted, described)
+	}
+	described.Stopped = new(latest.State == callkernel.StateCancelled && latest.RedrivenAs.IsZero())
+	return writeJSON(writer, http.StatusOK, described)
+}
+
+// cancelCall commits a cancel request unless the call is done, and returns the status after that. The request also prevents a
+// re-drive of a call that has failed or expired. CancelRequested may stem from a deadline, which does not.
+func (h *handler) cancelCall(ctx context.Context, status callkernel.Status) (callkernel.Status, error) {
+	if status.State == callkernel.StateDone {
+		return status, nil
+	}
+	if _, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CancelID, error) { return h.node.Cancel(ctx, status.CallID) }); err != nil {
+		return status, err
+	}
+	return h.getStatus(ctx, status.CallID)
+}
+
+// cancelRedrives cancels each re-drive that follows from status, a result of cancelCall, and returns the status of the last one, or status.
+// RedrivenAs is read after the cancel of its call has committed, so only a forced re-drive can be missed.
+func (h *handler) cancelRedrives(ctx context.Context, status callkernel.Status) (callkernel.Status, error) {
+	for !status.RedrivenAs.IsZero() {
+		redrive, err := h.getStatus(ctx, status.RedrivenAs)
+		if base.GetCode(err) == base.CodeExpired { // Only a finished call expires.
+			break
+		}
+		if err == nil {
+			status, err = h.cancelCall(ctx, redrive)
+		}
+		if err != nil {
+			return status, err
+		}
+	}
+	return status, nil
 }
 
 func (h *handler) serveSignal(writer http.ResponseWriter, request *http.Request) error {

@@ -28,7 +28,7 @@ func TestClientCanFollowTheRedriveOfItsCall(t *testing.T) {
 			}))
 		}
 	}
-	body = alice.sendRequest(http.StatusOK, "POST", "/calls/"+failed.ID.String()+"/cancel", "", "")
+	body = alice.sendRequest(http.StatusOK, "POST", "/calls/"+failed.ID.String()+"/cancel?wait=1m", "", "")
 	require.Contains(t, body, `"redriven_as":"`+newID.String()+`"`)
 	alice.sendRequest(http.StatusOK, "GET", "/calls/"+newID.String()+"?wait=1m", "", "")
 }
@@ -92,4 +92,42 @@ func TestCancelOfExpiredRedrivePreventsAnotherRedrive(t *testing.T) {
 	require.Contains(t, d.sendRequest(http.StatusOK, "POST", "/calls/"+expiredID.String()+"/cancel", "", ""), `"stopped":true`)
 	_, err = redriveCall(expiredID)
 	require.ErrorContains(t, err, "its caller has asked to cancel it")
+}
+
+func TestCancelOfFailedCallStopsItsLatestRedrive(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 1)
+	node, ctx := d.nodes[0], t.Context()
+	routingKey, orderingKey := callkernel.WithRoutingKey("missing"), callkernel.WithOrderingKey("truck")
+	firstID, err := book.Submit(ctx, node, "key", order{Truck: "missing"}, routingKey, orderingKey)
+	require.NoError(t, err)
+	var owner *callkernel.Kernel
+	for _, k := range node.ListKernels() {
+		if _, err := k.GetStatus(ctx, firstID); err == nil {
+			owner = k
+		}
+	}
+	latestID := firstID
+	for _, isBlocked := range []bool{false, true} {
+		_, err = book.WaitAt(ctx, node, latestID)
+		require.ErrorIs(t, err, errNoTruck)
+		failedID := latestID
+		require.NoError(t, owner.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			if isBlocked { // This call holds orderingKey, so that the re-drive stays open.
+				_, err = review.Call(ctx, tx, order{}, routingKey, orderingKey)
+			}
+			if err == nil {
+				latestID, err = tx.Redrive(ctx, failedID, callkernel.RedriveOptions{})
+			}
+			return err
+		}))
+	}
+	for range 2 {
+		body := d.sendRequest(http.StatusOK, "POST", "/calls/"+firstID.String()+"/cancel", "", "")
+		require.Contains(t, body, `"id":"`+firstID.String()+`"`)
+		require.Contains(t, body, `"stopped":true`)
+	}
+	status, err := node.GetStatus(ctx, latestID)
+	require.NoError(t, err)
+	require.Equal(t, callkernel.StateCancelled, status.State)
 }
