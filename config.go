@@ -48,7 +48,8 @@ type Config struct {
 	// FailureRetention is the least time for which a failed call can be found and re-driven. Its callee keeps the steps and
 	// children of a long handler for as long. Default: 7 days.
 	FailureRetention time.Duration
-	// FailureRetentionBytes ends that early, oldest first, when those records exceed it. Default: 256 MiB.
+	// FailureRetentionBytes ends that early, oldest first, when those records exceed it. The done compensations that OnAbort has
+	// submitted from other instances have a separate limit of that size. Default: 256 MiB.
 	FailureRetentionBytes int64
 	// MaxPayloadBytes bounds an encoded request, response or step result. Default: 4 MiB; at most
 	// 64 MiB.

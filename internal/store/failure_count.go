@@ -18,13 +18,13 @@ func (r Reader) CountFailedCalls(maxEntries int) (count int, isComplete bool, _ 
 	entryCount := 0
 	err := r.querier.Query(`SELECT substr(stored.body, 1, 32) FROM callkernel_failures AS entry
 		LEFT JOIN callkernel_records AS stored ON stored.id = entry.record AND stored.closed_at = entry.closed_at
-		ORDER BY entry.end_offset DESC LIMIT ? + 1`, func(row database.Row) error {
+		WHERE `+isInFailureLog+` ORDER BY entry.end_offset DESC LIMIT ?3 + 1`, func(row database.Row) error {
 		if state, ok := decodeState(row.BorrowBytes(0)); ok && state == base.StateFailed && entryCount < maxEntries {
 			count++
 		}
 		entryCount++
 		return nil
-	}, int64(maxEntries))
+	}, mainFailureLog.getFirstOffset(), doneCompensationLog.getFirstOffset(), int64(maxEntries))
 	return count, entryCount <= maxEntries, err
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 // What a re-drive needs outlasts Retention: failed calls, the children of failed runs, and the steps of those runs. Each has
-// an entry in callkernel_failures, a log whose keys are cumulative sizes. The oldest entry is removed once it is older than
-// FailureRetention or the log exceeds FailureRetentionBytes. That deletes a run, and returns a call to the sweep or to its key.
+// an entry in a log of callkernel_failures, whose keys are cumulative sizes. The oldest entry is removed once it is older than
+// FailureRetention or its log exceeds FailureRetentionBytes. That deletes a run, and returns a call to the sweep or to its key.
 //
 // A child that a re-drive adopts and closes again gets another entry. Only the one that has the row's closed_at counts.
 
@@ -34,34 +34,57 @@ CREATE TABLE IF NOT EXISTS callkernel_compensations (key INTEGER, call INTEGER, 
 // failureOverheadBytes approximates the size of an entry, and of the row and the index entries of its record.
 const failureOverheadBytes = 64
 
-// failureLog describes callkernel_failures.
+// failureLogIndex selects a log of callkernel_failures, whose offsets start at that multiple of failureLogSpan.
+type failureLogIndex int
+
+const (
+	mainFailureLog failureLogIndex = iota
+	// doneCompensationLog has the done calls with IsAwaitedByRedrive, which must not evict a failure. It needs record.DecisionFormat.
+	doneCompensationLog
+	failureLogCount
+)
+
+const failureLogSpan = 1 << 61
+
+// isInFailureLog takes the first offset of a log as ?1, and that of the next one as ?2.
+const isInFailureLog = `end_offset > ?1 AND end_offset <= ?2`
+
+func (i failureLogIndex) getFirstOffset() int64 { return int64(i) * failureLogSpan }
+
+// failureLog describes a log of callkernel_failures.
 type failureLog struct {
 	startOffset, endOffset int64
 	// oldestAt is 0 if the log is empty.
 	oldestAt base.WallTime
 }
 
-func (s *Store) loadFailureLog() {
-	log := &s.state.failures
-	*log = failureLog{}
-	s.query(`SELECT end_offset - bytes, (SELECT max(end_offset) FROM callkernel_failures), stored_at
-		FROM callkernel_failures ORDER BY end_offset LIMIT 1`, func(row database.Row) {
-		*log = failureLog{startOffset: row.Int(0), endOffset: row.Int(1), oldestAt: base.WallTime(row.Int(2))}
-	})
-}
-
-// keepFailedCall gives the closed call id an entry unless it has one, and returns the closed_at of its row.
-func (s *Store) keepFailedCall(id, commit base.RecordID, size int64, now base.WallTime) base.RecordID {
-	closedAt := base.RecordID(s.queryInt(`SELECT closed_at FROM callkernel_records WHERE id = ?`, int64(id)))
-	if closedAt < failedOffset {
-		closedAt = failedOffset + commit
-		s.appendFailure(id, closedAt, size, now)
+func (s *Store) loadFailureLogs() {
+	for index := range failureLogCount {
+		log := &s.state.failures[index]
+		*log = failureLog{startOffset: index.getFirstOffset(), endOffset: index.getFirstOffset()}
+		s.query(`SELECT end_offset - bytes, (SELECT max(end_offset) FROM callkernel_failures WHERE `+isInFailureLog+`), stored_at
+			FROM callkernel_failures WHERE `+isInFailureLog+` ORDER BY end_offset LIMIT 1`, func(row database.Row) {
+			*log = failureLog{startOffset: row.Int(0), endOffset: row.Int(1), oldestAt: base.WallTime(row.Int(2))}
+		}, index.getFirstOffset(), (index + 1).getFirstOffset())
 	}
-	return closedAt
 }
 
-func (s *Store) appendFailure(id, closedAt base.RecordID, size int64, now base.WallTime) {
-	log := &s.state.failures
+// keepFailedCall gives the closed call an entry unless it has one, and returns the closed_at of its row.
+func (s *Store) keepFailedCall(call *record.CallRecord, commit base.RecordID, size int64, now base.WallTime) base.RecordID {
+	id, index := call.ID.Counter, mainFailureLog
+	closedAt := base.RecordID(s.queryInt(`SELECT closed_at FROM callkernel_records WHERE id = ?`, int64(id)))
+	if closedAt >= failedOffset {
+		return closedAt
+	}
+	if call.State == base.StateDone && call.GetOptions().IsAwaitedByRedrive {
+		index = doneCompensationLog
+	}
+	s.appendFailure(index, id, failedOffset+commit, size, now)
+	return failedOffset + commit
+}
+
+func (s *Store) appendFailure(index failureLogIndex, id, closedAt base.RecordID, size int64, now base.WallTime) {
+	log := &s.state.failures[index]
 	size, now = size+failureOverheadBytes, now.Add(-s.retentionLag)
 	if log.endOffset += size; log.oldestAt == 0 {
 		log.oldestAt = now
@@ -70,29 +93,39 @@ func (s *Store) appendFailure(id, closedAt base.RecordID, size int64, now base.W
 }
 
 // getFailureExpiryTime is a little later than the expiry of the oldest entry, so that one pass finds many.
-func (s *Store) getFailureExpiryTime() base.WallTime {
+func (s *Store) getFailureExpiryTime() (expiryTime base.WallTime) {
 	const passesPerRetention = 1024
-	switch log := s.state.failures; {
-	case log.oldestAt == 0:
-		return 0
-	case log.endOffset-log.startOffset > s.limits.FailureRetentionBytes:
-		return longAgo
-	default:
-		return log.oldestAt.Add(s.limits.FailureRetention).Add(s.limits.FailureRetention / passesPerRetention)
+	for _, log := range s.state.failures {
+		switch {
+		case log.oldestAt == 0:
+		case log.endOffset-log.startOffset > s.limits.FailureRetentionBytes:
+			return longAgo
+		default:
+			expiryTime = base.PickEarliest(expiryTime, log.oldestAt.Add(s.limits.FailureRetention).Add(s.limits.FailureRetention/passesPerRetention))
+		}
 	}
+	return expiryTime
 }
 
-// expireFailures removes a batch from the front of the log.
+// expireFailures removes a batch from the front of each log.
 func (s *Store) expireFailures(now base.WallTime) {
+	for index := range failureLogCount {
+		s.expireFailureLog(index, now)
+	}
+	s.loadFailureLogs()
+}
+
+func (s *Store) expireFailureLog(index failureLogIndex, now base.WallTime) {
 	type entry struct{ id, closedAt base.RecordID }
 	var expired []entry
 	isDue, lastOffset := true, int64(0)
-	s.query(`SELECT end_offset, bytes, stored_at, record, closed_at FROM callkernel_failures ORDER BY end_offset LIMIT ? + 0`, func(row database.Row) {
-		exceedsSize := s.state.failures.endOffset-(row.Int(0)-row.Int(1)) > s.limits.FailureRetentionBytes
+	s.query(`SELECT end_offset, bytes, stored_at, record, closed_at FROM callkernel_failures WHERE `+isInFailureLog+`
+		ORDER BY end_offset LIMIT ?3 + 0`, func(row database.Row) {
+		exceedsSize := s.state.failures[index].endOffset-(row.Int(0)-row.Int(1)) > s.limits.FailureRetentionBytes
 		if isDue = isDue && (exceedsSize || time.Duration(int64(now)-row.Int(2)) >= s.limits.FailureRetention); isDue {
 			expired, lastOffset = append(expired, entry{base.RecordID(row.Int(3)), base.RecordID(row.Int(4))}), row.Int(0)
 		}
-	}, int64(s.limits.BatchSize))
+	}, index.getFirstOffset(), (index + 1).getFirstOffset(), int64(s.limits.BatchSize))
 	for _, entry := range expired {
 		if entry.closedAt == 0 {
 			s.deleteFailedRun(entry.id)
@@ -100,8 +133,7 @@ func (s *Store) expireFailures(now base.WallTime) {
 			s.releaseFailedCall(entry.id, entry.closedAt, now)
 		}
 	}
-	s.exec(`DELETE FROM callkernel_failures WHERE end_offset <= ?`, lastOffset)
-	s.loadFailureLog()
+	s.exec(`DELETE FROM callkernel_failures WHERE `+isInFailureLog, index.getFirstOffset(), lastOffset)
 }
 
 // releaseFailedCall treats a call as if the current commit had closed it.
@@ -147,7 +179,7 @@ func (s *Store) SaveFailedRun(key string, run record.FailedRun, now base.WallTim
 		stepBytes := s.queryInt(`SELECT sum(?2 + length(name) + coalesce(size, 0)) FROM (
 			SELECT name, length(value) AS size FROM callkernel_steps WHERE run = ?1
 			UNION ALL SELECT name, length(payload) FROM callkernel_signals WHERE owner = ?1)`, int64(run.ID), int64(failureOverheadBytes))
-		s.appendFailure(run.ID, 0, int64(2*len(key)+len(s.buffer))+stepBytes, now)
+		s.appendFailure(mainFailureLog, run.ID, 0, int64(2*len(key)+len(s.buffer))+stepBytes, now)
 	}
 }
 

@@ -105,7 +105,7 @@ func (s *Store) saveCall(call *record.CallRecord, commit base.RecordID, now base
 	isForSummary := isKeptByKey && canSummarize(call)
 	record := s.newRecord(id, kindCall, isForSweep || isForSummary, commit, externalBytes)
 	if isKeptForRedrive {
-		record.closedAt = s.keepFailedCall(id, commit, int64(len(s.buffer)+externalBytes), now)
+		record.closedAt = s.keepFailedCall(call, commit, int64(len(s.buffer)+externalBytes), now)
 	} else if isKeptByKey {
 		record.closedAt = keyedOffset + commit
 	}

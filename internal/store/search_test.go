@@ -98,3 +98,30 @@ func TestFailedCallsAreBoundedByAgeAndSize(t *testing.T) {
 		s.requireLookupCode(base.CodeExpired, ids[2])
 	})
 }
+
+func TestDoneCompensationsHaveSeparateSizeLimit(t *testing.T) {
+	runOnRowsAndPacks(t, func(t *testing.T, s *testStore) {
+		s.limits.FailureRetentionBytes = 2500
+		var ids []base.CallID
+		for _, state := range []base.State{base.StateFailed, base.StateDone, base.StateDone, base.StateDone} {
+			call := finishCall(s.newBoundCall(string(make([]byte, 1000))))
+			call.State, call.Method.Service = state, "payments"
+			call.Options = &record.CallOptions{IdempotencyKey: "refund", IsAwaitedByRedrive: true}
+			s.commitCalls(call)
+			ids = append(ids, call.ID)
+			s.reopen()
+		}
+		s.advanceTime(s.limits.FailureRetention - time.Minute)
+		for index, expected := range []base.Code{"", base.CodeExpired, "", ""} {
+			s.requireLookupCode(expected, ids[index])
+		}
+		failedCount, isComplete, err := s.GetReader().CountFailedCalls(1)
+		require.NoError(t, err)
+		require.Equal(t, 1, failedCount)
+		require.True(t, isComplete)
+		s.advanceTime(2 * time.Hour)
+		for _, id := range ids {
+			s.requireLookupCode(base.CodeExpired, id)
+		}
+	})
+}

@@ -54,7 +54,7 @@ type storeState struct {
 	timerCount    int
 	// discardedCount counts the rows of SaveDiscardedIDs since Open.
 	discardedCount int
-	failures       failureLog
+	failures       [failureLogCount]failureLog
 	// searchEntries belong to the calls of the tail.
 	searchEntries []searchEntry
 	segmentState
@@ -98,7 +98,7 @@ func Open(db *database.DB, identity Identity, limits base.Limits, now base.WallT
 	s.loadSegmentState(now)
 	s.loadKeyBuffer()
 	s.loadNextKeyExpiry(now.Add(-s.retentionLag))
-	s.loadFailureLog()
+	s.loadFailureLogs()
 	s.loadSearchEntries()
 	s.state.timerCount = int(s.queryInt(`SELECT count(*) FROM callkernel_timers`))
 	s.loadEncoding()
