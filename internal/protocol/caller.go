@@ -154,8 +154,7 @@ func (m *Machine) finishCall(c *call, state base.State, response []byte, callErr
 	c.State, c.Phase, c.FinishedAt = state, record.PhaseFinished, m.now.Wall
 	c.Response, c.Error = m.newPayload(response), callErr
 	if c.SignalCount > 0 {
-		m.saveLostSignals(c)
-		m.storage.DeleteSignals(c.ID.Counter)
+		m.releaseSignals(c)
 	}
 	if c.Method.IsTimer() {
 		c.ResultPending = state == base.StateDone

@@ -12,6 +12,8 @@ import (
 
 // A re-drive does not repeat the step that has signalled a child. A callee keeps the signals of a failed run that had started.
 // The others become steps of the parent, which sends them to the child's re-drive.
+//
+// A re-drive that is refused or expires leaves no failed run. Unless it is a child, its caller keeps its signals for the next one.
 
 // getFirstLostSignal returns wire.Status.FirstLostSignal for r.
 func (r *run) getFirstLostSignal() uint64 {
@@ -41,6 +43,38 @@ func getSignalStepKey(child base.CallID, number uint64) record.StepKey {
 	return record.StepKey{Kind: record.SignalStep, Name: fmt.Sprint(child, "/", number)}
 }
 
+// listLostSignals returns the stored signals of the finished call that its callee does not keep.
+func (m *Machine) listLostSignals(finished *record.CallRecord) (signals []record.Signal) {
+	for after := finished.AckedSignalCount; after < finished.SignalCount; after = signals[len(signals)-1].Number {
+		batch := m.storage.ListSignals(finished.ID.Counter, after, math.MaxInt)
+		if len(batch) == 0 {
+			break
+		}
+		signals = append(signals, batch...)
+	}
+	return signals
+}
+
+// releaseSignals deletes the signals of c, which has just finished, unless DraftRedrive needs them. They then last until c has a
+// re-drive, or its FailureRetention ends.
+func (m *Machine) releaseSignals(c *call) {
+	m.saveLostSignals(c)
+	isFailedRedrive := c.IsFailure() && c.IsIndependent() && !c.GetOptions().Origin.IsZero()
+	if !isFailedRedrive || c.AckedSignalCount == c.SignalCount || !m.hasFormat(record.DecisionFormat) {
+		m.storage.DeleteSignals(c.ID.Counter)
+	}
+}
+
+// draftKeptSignals adds the signals that releaseSignals has kept for failed to its drafted re-drive c, and returns their size.
+func (m *Machine) draftKeptSignals(draft *Draft, c *call, failed *record.CallRecord) (payloadBytes int) {
+	for _, signal := range m.listLostSignals(failed) {
+		setDraftEntry(draft, &draft.signalCounts, c.ID.Counter, draft.signalCounts[c.ID.Counter]+1)
+		draft.signals = append(draft.signals, draftSignal{Signal: signal.Signal, call: c.ID.Counter})
+		payloadBytes += len(signal.Payload)
+	}
+	return payloadBytes
+}
+
 // saveLostSignals must precede the deletion of the signals of c, which has just finished.
 func (m *Machine) saveLostSignals(c *call) {
 	if c.State == base.StateDone || c.AckedSignalCount == c.SignalCount || !c.mayBeRepeatedByParent() || !m.hasFormat(record.DecisionFormat) {
@@ -49,7 +83,7 @@ func (m *Machine) saveLostSignals(c *call) {
 	if len(m.storage.ListSteps(c.Options.Parent)) == 0 { // The parent's steps have expired.
 		return
 	}
-	for _, signal := range m.storage.ListSignals(c.ID.Counter, c.AckedSignalCount, math.MaxInt) {
+	for _, signal := range m.listLostSignals(&c.CallRecord) {
 		value := append([]byte(signal.Name+"\x00"), signal.Payload...)
 		m.storage.SaveStep(c.Options.Parent, record.Step{StepKey: getSignalStepKey(c.ID, signal.Number), Value: value})
 	}

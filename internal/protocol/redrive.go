@@ -67,9 +67,10 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	}
 	if !request.Force {
 		m.continueFailedCall(c, &failed)
+		payloadBytes = m.draftKeptSignals(draft, c, &failed)
 	}
 	setDraftEntry(draft, &draft.redrives, failed.ID.Counter, id)
-	return id, len(repeated.Payload), nil
+	return id, payloadBytes + len(repeated.Payload), nil
 }
 
 func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request RedriveRequest) string {
@@ -172,6 +173,9 @@ func (m *Machine) linkNewCall(c *call) {
 		failed.RedrivenAs = c.ID
 		failed.Revision++
 		m.settleCompensation(failed)
+		if failed.SignalCount > 0 {
+			m.storage.DeleteSignals(failed.ID.Counter)
+		}
 	}
 }
 

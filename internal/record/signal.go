@@ -6,7 +6,8 @@ import (
 )
 
 // Signal is a stored signal. The caller keeps all signals of a call until that is final, so that it can send them to
-// each callee to which it binds the call. The callee keeps those that the handler has not consumed.
+// each callee to which it binds the call. The callee keeps those that the handler has not consumed. The caller also keeps
+// those of a failed re-drive that its callee has dropped.
 type Signal struct {
 	wire.Signal
 	// Number counts the signals of one call densely, from 1.

@@ -79,6 +79,9 @@ func (s *Store) keepFailedCall(call *record.CallRecord, commit base.RecordID, si
 	if call.State == base.StateDone && call.GetOptions().IsAwaitedByRedrive {
 		index = doneCompensationLog
 	}
+	if call.SignalCount > 0 {
+		size += s.countSignalBytes(id)
+	}
 	s.appendFailure(index, id, failedOffset+commit, size, now)
 	return failedOffset + commit
 }
@@ -146,6 +149,9 @@ func (s *Store) releaseFailedCall(id, closedAt base.RecordID, now base.WallTime)
 	if entry := call.GetCompensationEntry(); entry.Call != 0 {
 		s.RemoveEntry(record.CompensationIndex, entry)
 	}
+	if call.SignalCount > 0 {
+		s.DeleteSignals(id)
+	}
 	commit := s.state.lastCommit
 	if call.GetOptions().HasIdempotencyKey {
 		closedAt -= failedOffset - keyedOffset
@@ -176,11 +182,15 @@ func (s *Store) SaveFailedRun(key string, run record.FailedRun, now base.WallTim
 	s.buffer = encodeBody(s.buffer, &run, codeFailedRun)
 	s.exec(`INSERT OR REPLACE INTO callkernel_failed_runs VALUES (?, ?, ?)`, int64(run.ID), key, s.buffer)
 	if !run.IsAbortPending {
-		stepBytes := s.queryInt(`SELECT sum(?2 + length(name) + coalesce(size, 0)) FROM (
-			SELECT name, length(value) AS size FROM callkernel_steps WHERE run = ?1
-			UNION ALL SELECT name, length(payload) FROM callkernel_signals WHERE owner = ?1)`, int64(run.ID), int64(failureOverheadBytes))
-		s.appendFailure(mainFailureLog, run.ID, 0, int64(2*len(key)+len(s.buffer))+stepBytes, now)
+		stepBytes := s.queryInt(`SELECT sum(?2 + length(name) + coalesce(length(value), 0)) FROM callkernel_steps WHERE run = ?1`,
+			int64(run.ID), int64(failureOverheadBytes))
+		s.appendFailure(mainFailureLog, run.ID, 0, int64(2*len(key)+len(s.buffer))+stepBytes+s.countSignalBytes(run.ID), now)
 	}
+}
+
+func (s *Store) countSignalBytes(owner base.RecordID) int64 {
+	return s.queryInt(`SELECT sum(?2 + length(name) + coalesce(length(payload), 0)) FROM callkernel_signals WHERE owner = ?1`,
+		int64(owner), int64(failureOverheadBytes))
 }
 
 // LoadFailedRun implements record.FailedRunStorage.
