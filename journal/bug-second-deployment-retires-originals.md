@@ -1,9 +1,13 @@
 # A recovery after `init --force` retires the original databases (open)
 
 - **Found by:** an audit (A32), and confirmed on real processes.
-- **Symptom:** While the original nodes and their caller are down, empty nodes get `init --force`. The caller returns and fences them, and `recover` exits with a report of the lost effect.
+- **Symptom:** While the original nodes and their caller are down, empty nodes get `init --force`. The caller returns and fences them, and `recover` reports the lost effect.
   The original nodes then return with intact disks, and are fenced. If they answer before `recover`, that is refused, and they keep serving their rows.
 - **Cause:** A recovery makes the peers retire every earlier incarnation.
-- **Fix:** Open, by argument and without an attempt. The new nodes and the caller receive the same messages as in the documented recovery after the loss of every disk, which must succeed.
-  Another confirmation would repeat the one that `init --force` asks for. Taking the originals back afterwards would discard the successor's commits instead.
+- **No fix is possible, and no code was tried.** A fix would have to act at one of two times:
+  1. Before the originals return, it must refuse `recover`. But the running nodes have the same disks and messages as after the loss of every original disk, when that command is the documented and only way forward.
+     A further flag would be needed in both cases, and so would only repeat `init --force`.
+  2. Afterwards, it must let the originals serve. But the successor may have confirmed commits by then. In a run with one more call after `recover`, the successor had `order-2` and `order-2b`, and the caller had the result of the latter.
+     The original file had `order-1` and lacked `order-2b`. Serving it would leave a done call without its effect, unreported. The recovery has reported `order-1` as lost.
+- **What remains:** The fence deletes nothing. In that run, the fenced original's file still had its row.
 - **Test:** `testdata/bugs/remaining/second-deployment-retires-originals`, which is expected to fail.

@@ -16,7 +16,8 @@ type forkEvidence struct {
 	// witness is the latest Placement.ForkWitness. reportExpiresAt bridges a restart of that node.
 	witness         string
 	reportExpiresAt time.Duration
-	// leaderTerm is the term in which peer, as the leader, has sent entries that conflict with committed ones, or 0.
+	// leader has sent entries that conflict with committed ones in leaderTerm, or is "".
+	leader     string
 	leaderTerm uint64
 }
 
@@ -49,8 +50,10 @@ func (g *group) renewForkEvidence() {
 	}
 }
 
-// followsForkedLeader reports whether the leader of the present term has another history.
-func (g *group) followsForkedLeader() bool { return g.fork.leaderTerm == g.Term && g.Term != 0 }
+// isForkedLeader reports whether p leads another history in the present term. This replica's history can have a leader in that term too.
+func (g *group) isForkedLeader(p *peer) bool {
+	return g.fork.leader == p.name && g.fork.leaderTerm == g.Term
+}
 
 // lacksCommittedEntry reports whether the sender of received has committed an entry that the leader's log does not have.
 func (l *leadership) lacksCommittedEntry(received report) bool {

@@ -12,11 +12,7 @@ func (c *configuration) isPair() bool {
 
 // needsGrowthCheck reports whether the group is a pair in which the other voter is not running either.
 func (g *group) needsGrowthCheck() bool {
-	c := &g.confirmation.configuration
-	return c.isPair() && !slices.ContainsFunc(c.Members, func(m member) bool {
-		received := g.getReply(m.Node)
-		return received != nil && received.IsConfirmed && g.isOfSameHistory(received)
-	})
+	return g.confirmation.configuration.isPair() && !g.hasConfirmedVoter()
 }
 
 // mayHaveOutgrownPair reports whether a node that has not answered may know a later configuration of a pair.

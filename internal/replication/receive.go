@@ -37,7 +37,7 @@ func (n *Node) handleGroupMessage(p *peer, m *message) {
 	case !g.admitSender(p, m):
 	case m.Kind == kindRaft:
 		g.handleRaftMessage(p, m)
-	case m.Kind == kindSnapshotPiece && g.followsForkedLeader():
+	case m.Kind == kindSnapshotPiece && g.isForkedLeader(p):
 	case m.Kind == kindSnapshotPiece:
 		g.handleSnapshotPiece(p, m.Piece)
 	case g.leadership != nil && m.Report.Term == g.Term:
@@ -112,10 +112,10 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 		if *m.Commit = 0; g.log.contains(position{m.GetTerm(), index}) {
 			*m.Commit = index
 		}
-	case !g.canAcceptEntries() || !g.node.hasSpaceForParts(m.GetEntries()) || g.followsForkedLeader():
+	case !g.canAcceptEntries() || !g.node.hasSpaceForParts(m.GetEntries()) || g.isForkedLeader(p):
 		return
 	case g.conflictsWithCommittedEntries(m):
-		g.fork.leaderTerm = m.GetTerm()
+		g.fork.leader, g.fork.leaderTerm = p.name, m.GetTerm()
 		g.recordFork(p)
 		return
 	case m.GetIndex() < g.commitIndex && g.commitIndex < m.GetIndex()+uint64(len(m.GetEntries())):
@@ -169,7 +169,7 @@ func (g *group) sendReport() {
 		Timeout: g.node.getTimeouts(nil).congestion, HasProof: g.node.log.hasRestartProof(), IsStopping: g.node.isStopping,
 		IsUnverified: !g.isUsable, FreeBytes: uint64(max(g.node.freeBytes, 1)), Silences: g.silentMembers.listSilences(g.node.interpolateClock()),
 	}
-	if g.followsForkedLeader() { // The leader then finds that it lacks this entry.
+	if g.isForkedLeader(g.leader) { // The leader then finds that it lacks this entry.
 		state.Last = g.log.getPosition(g.commitIndex)
 		g.recordFork(g.leader)
 	}

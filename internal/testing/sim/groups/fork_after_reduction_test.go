@@ -46,3 +46,52 @@ func TestForkWithHigherTermStopsInsteadOfReplacingCommittedEntries(t *testing.T)
 		assert.Contains(t, s.getProblem(b), "each of the two has commits that the other lacks")
 	})
 }
+
+// Node b meets the leader of a fork, a, in the term in which c leads the original group.
+func TestLeaderInTermOfForkContinuesAfterForkHasStopped(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		s.limits.RotationInterval = time.Hour
+		s.startAndConverge()
+		a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
+		forkHosts := []*host{a, s.hosts[3], s.hosts[4]}
+		s.restartWithPlacement(s.hosts, 1, "a", "b", "c")
+		image := a.disk.TakeDurableSnapshot()
+		s.restartWithPlacement(s.hosts, 3, "a", "b", "c")
+		s.isQuiet = true
+		s.Sleep(time.Second)
+		for _, h := range s.hosts[:3] {
+			h.kill()
+		}
+		a.disk.RestoreSnapshot(image)
+		history := *s.instance
+		s.instance.states, s.instance.visibleSequences, s.instance.commitCount = map[stateKey]uint64{}, map[uint64]uint64{}, 0
+		s.blockLinks([2]string{"a", "c"}, [2]string{"c", "a"})
+		unblock := s.blockLinks([2]string{"a", "b"}, [2]string{"b", "a"})
+		for range 6 { // Each start increments the term.
+			s.restartWithPlacement(forkHosts, 3, "a", "d", "e")
+		}
+		s.restartWithPlacement(forkHosts, 4, "a", "b", "d", "e")
+		*s.instance = history
+		s.restartWithPlacement([]*host{b, c}, 3, "c", "b", "a")
+		for range 100 {
+			if term, forkTerm := s.readStatus(c).Term, s.readStatus(a).Term; term < forkTerm {
+				s.restartWithPlacement([]*host{b, c}, 3, "c", "b", "a")
+			} else if term > forkTerm {
+				s.restartWithPlacement(forkHosts, 4, "a", "b", "d", "e")
+			}
+		}
+		assert.True(t, s.readStatus(a).IsLeader && s.readStatus(c).IsLeader)
+		assert.Equal(t, s.readStatus(a).Term, s.readStatus(c).Term)
+
+		unblock()
+		s.Sleep(5 * time.Second)
+		assert.Contains(t, s.getProblem(b), "Node a has a replica from another deployment or history")
+		for _, h := range forkHosts {
+			h.kill()
+		}
+		s.Sleep(2 * s.limits.DemotionTimeout)
+		assert.False(t, s.readStatus(b).HasMetFork, s.getProblem(b))
+		s.isQuiet = false
+		assert.Positive(t, s.countCommits(5*time.Second))
+	})
+}

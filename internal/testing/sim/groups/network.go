@@ -17,6 +17,8 @@ type faultyNetwork struct {
 	handler base.NetworkHandler
 	events  []func()
 	signal  base.Signal
+	// linkBusyUntil is when the frames that wait for host.receiveBytesPerSecond have arrived.
+	linkBusyUntil time.Duration
 }
 
 func (n *faultyNetwork) Listen(address string, handler base.NetworkHandler) error {
@@ -75,6 +77,11 @@ func (n *faultyNetwork) HandleFrame(conn base.Conn, frame []byte) {
 		frame = frame[:len(frame)/versionCount]
 	}
 	deliver := func() { n.postEvent(func() { n.handler.HandleFrame(conn, bytes.Clone(frame)) }) }
+	if rate := n.process.host.receiveBytesPerSecond; rate > 0 {
+		n.linkBusyUntil = max(n.linkBusyUntil, r.Elapsed()) + time.Duration(len(frame))*time.Second/time.Duration(rate)
+		n.process.AfterFunc(n.linkBusyUntil-r.Elapsed(), deliver)
+		return
+	}
 	if r.frameFaultRate == 0 || r.Random().Float64() >= r.frameFaultRate {
 		deliver()
 		return
