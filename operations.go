@@ -5,7 +5,9 @@ import (
 	"strconv"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Mode is a string that says how far an instance trusts its database: [ModeActive], [ModeUnconfirmed]
@@ -43,7 +45,8 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // waits for through child calls and that no other instance can run.
 //
 // The removal deletes the failed calls that can still be re-driven, so Drain returns [ErrDraining] if any is left at its end.
-// Find them with [CallFilter].Redrivable and re-drive them, or use [Kernel.DrainAndAbandonFailedCalls].
+// Re-drive them, or use [Kernel.DrainAndAbandonFailedCalls]. [CallFilter].Redrivable finds all but the compensations that a hook may have
+// replaced, and the error names one.
 //
 // The removal also deletes the instance's idempotency keys, so that a repeated [Method.Submit] would make a second call. In a service
 // with listed shards or one listed instance, Drain therefore returns [ErrDraining] without starting while a key is stored, and checks
@@ -60,7 +63,8 @@ func (k *Kernel) Drain(ctx context.Context) error {
 }
 
 func (k *Kernel) checkNoFailedCalls(ctx context.Context) error {
-	for failed, err := range k.FindCalls(ctx, CallFilter{Redrivable: true}) {
+	search := &engine.CallSearch{IncludesState: (&CallFilter{Redrivable: true}).matchesState, Matches: (*record.CallRecord).AwaitsRedrive}
+	for failed, err := range k.searchCalls(ctx, search) {
 		if err != nil {
 			return err
 		}

@@ -22,7 +22,8 @@ type CallFilter struct {
 	States []State
 	// CreatedAfter and CreatedBefore bound Status.CreatedAt.
 	CreatedAfter, CreatedBefore time.Time
-	// Redrivable selects the failed calls that have no re-drive yet, and are not steps of a parent.
+	// Redrivable selects the failed calls that have no re-drive yet, and are not steps of a parent. It omits a compensation, and a
+	// call that OnResult has made after a cancel request, if that call has an OnResult hook, which may have replaced it.
 	Redrivable bool
 }
 
@@ -38,10 +39,13 @@ func (f *CallFilter) matchesCall(call *record.CallRecord) bool {
 // FindCalls yields the stored calls of this instance that match filter, oldest first. It omits those that are made after its
 // start. The sequence ends after an error. It holds no snapshot while the loop's body runs, so that can call [Kernel.Update].
 func (k *Kernel) FindCalls(ctx context.Context, filter CallFilter) iter.Seq2[Status, error] {
-	search := &engine.CallSearch{
+	return k.searchCalls(ctx, &engine.CallSearch{
 		Terms:         record.SearchTerms{Labels: filter.Labels, RoutingKey: filter.RoutingKey, IdempotencyKey: filter.IdempotencyKey},
 		IncludesState: filter.matchesState, Matches: filter.matchesCall,
-	}
+	})
+}
+
+func (k *Kernel) searchCalls(ctx context.Context, search *engine.CallSearch) iter.Seq2[Status, error] {
 	return func(yield func(Status, error) bool) {
 		var cursor, lastCommit base.RecordID
 		err := search.Terms.Validate()

@@ -155,3 +155,31 @@ func TestTimelineOfRedriveShowsCompensatedChildAsRepeated(t *testing.T) {
 	require.Regexp(t, `deposit +repeated`, output)
 	require.NotContains(t, output, "the handler returned")
 }
+
+func TestOnlyItsIDRedrivesRefundWithResultHook(t *testing.T) {
+	t.Parallel()
+	d, isRepaired := startRefunds(t, callRefund)
+	d.stopNode(d.booking)
+	registerBooking := d.booking.Register
+	d.booking.Register = func(k *callkernel.Kernel) {
+		registerBooking(k)
+		refundMethod.OnResult(k, func(context.Context, *callkernel.Tx, callkernel.Result[string, string]) error { return nil })
+	}
+	d.booking.Start()
+	d.runCLI(0, "cancel", d.startSleepingShipment().String())
+	d.waitForOutput("failed compensations: 1", "status")
+	refundIDs := d.listCallIDs("--method=payments.refund", "--state=failed")
+	require.Len(t, refundIDs, 1)
+	isRepaired.Store(true)
+
+	require.Contains(t, d.runCLI(0, "redrive", "--method=payments.refund", "--yes").stderr, "were skipped: 1, such as "+refundIDs[0].String())
+	require.Zero(t, d.booking.GetStatus(refundIDs[0]).RedrivenAs)
+	for status, err := range d.booking.Kernel.FindCalls(t.Context(), callkernel.CallFilter{Redrivable: true}) {
+		require.NoError(t, err)
+		require.NotEqual(t, refundIDs[0], status.CallID)
+	}
+	require.ErrorContains(t, d.booking.Kernel.Drain(t.Context()), refundIDs[0].String())
+	require.NoError(t, d.booking.Kernel.CancelDrain(t.Context()))
+	d.runCLI(0, "redrive", refundIDs[0].String())
+	d.booking.WaitForState(d.booking.GetStatus(refundIDs[0]).RedrivenAs, callkernel.StateDone)
+}

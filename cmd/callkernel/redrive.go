@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +25,8 @@ func newRedriveCommand(c *cli) *cobra.Command {
 		Use:   "redrive [CALL_ID... | -]",
 		Short: "Retry failed calls as new calls, by id or by filter",
 		Long: `Retry failed calls as new calls, by id or by filter. A long handler keeps the steps and children whose effect
-still stands. A call is re-driven at most once, so the command can be repeated. A filter needs --dry-run or --yes.`,
+still stands. A call is re-driven at most once, so the command can be repeated. A filter needs --dry-run or --yes.
+It skips a compensation that has an OnResult hook, which may have replaced it. Only an id re-drives one.`,
 		Example: "  callkernel redrive 9f3c0a1b5d7e2f48-1207\n  callkernel redrive --service booking --label customer=acme --newer-than 6h --yes",
 		Args:    flags.validateArgs,
 		RunE:    c.runChange(flags.redriveCalls),
@@ -52,6 +54,16 @@ func (f *redriveFlags) redriveCalls(ctx context.Context, s *session, args []stri
 	if err != nil {
 		return err
 	}
+	failedFilter := filter
+	failedFilter.Redrivable, failedFilter.States = false, []base.State{base.StateFailed}
+	var skippedCount atomic.Int64
+	var skippedID atomic.Pointer[base.CallID]
+	noteSkippedCall := func(call adminapi.Record) {
+		if call.MayBeReplaced {
+			skippedCount.Add(1)
+			skippedID.Store(&call.CallID)
+		}
+	}
 	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (selected []adminapi.RedriveResult, err error) {
 		request := adminapi.RedriveRequest{Force: f.isForced}
 		selectCall := func(call adminapi.Record) {
@@ -69,12 +81,19 @@ func (f *redriveFlags) redriveCalls(ctx context.Context, s *session, args []stri
 			if err := visitRecords(ctx, caller, filter, selectCall); err != nil {
 				return nil, err
 			}
+			if err := visitRecords(ctx, caller, failedFilter, noteSkippedCall); err != nil {
+				return nil, err
+			}
 		}
 		if f.isDryRun {
 			return selected, nil
 		}
 		return caller.RedriveCalls(ctx, request)
 	})
+	if id := skippedID.Load(); id != nil {
+		s.printNotice("failed compensations, and calls of OnResult after a cancel request, that match the filter and were skipped: %d, such as %s. "+
+			"Re-drive each by its id unless its OnResult hook has replaced it.", skippedCount.Load(), *id)
+	}
 	results := []adminapi.RedriveResult{}
 	for _, reply := range replies {
 		results = append(results, reply.Result...)

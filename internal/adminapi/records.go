@@ -77,6 +77,8 @@ type Record struct {
 	Redrives   base.CallID `json:"redrives,omitzero"`
 	RedrivenAs base.CallID `json:"redriven_as,omitzero"`
 	Redrivable bool        `json:"redrivable,omitzero"`
+	// MayBeReplaced replaces Redrivable for a compensation, or a call with FollowsCancel, that has an OnResult hook.
+	MayBeReplaced bool `json:"may_be_replaced,omitzero"`
 
 	// Only FindRecord sets the remaining fields, and the last three only with Lookup.WithPayloads.
 

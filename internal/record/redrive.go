@@ -92,8 +92,17 @@ func (c *CallRecord) IsFailure() bool {
 }
 
 // IsRedrivable reports whether a re-drive by filter selects the call: it has failed, has no re-drive yet, and is not a step of a parent.
-// Only its id selects an expired compensation, since its result hook may have replaced it.
-func (c *CallRecord) IsRedrivable() bool {
+// Only its id selects a compensation that its result hook may have replaced.
+func (c *CallRecord) IsRedrivable() bool { return c.AwaitsRedrive() && !c.MayBeReplaced() }
+
+// MayBeReplaced reports whether the call AwaitsRedrive, can be a refund, and has a result hook. That may have made up for the failure
+// with another call or with a row, and the kernel cannot tell that from a report. A hook is recorded from DecisionFormat on.
+func (c *CallRecord) MayBeReplaced() bool {
+	return c.Options != nil && (c.Options.IsCompensation || c.Options.FollowsCancel) && (c.RequiresResultHook || c.ResultPending) && c.AwaitsRedrive()
+}
+
+// AwaitsRedrive reports whether the call has failed, has no re-drive yet, and is neither a step of a parent nor an expired compensation.
+func (c *CallRecord) AwaitsRedrive() bool {
 	isExpiredCompensation := c.State == base.StateCancelled && !c.GetOptions().Compensates.IsZero()
 	return c.IsFailure() && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && c.IsIndependent() && !isExpiredCompensation
 }
