@@ -27,7 +27,8 @@ func newCancelCommand(c *cli) *cobra.Command {
 		Short: "Cancel calls by id or by filter",
 		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
 is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.
-A child is cancelled once its selected ancestors have ended, and "skipped" if they do not within half of --timeout.
+A child, or a call that a handler has submitted, is cancelled once its selected ancestors have ended, and "skipped" if they
+do not within half of --timeout.
 A filter skips compensations, and the calls that OnResult has made after a cancel request, such as refunds. Only an id cancels one.`,
 		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",
 		Args:    flags.validateArgs,

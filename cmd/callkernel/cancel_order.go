@@ -15,7 +15,9 @@ import (
 
 // A cancel of several calls must start no work. A parent whose child is cancelled first gets an error and can take a fallback,
 // so a child waits until its selected ancestors have ended. The cancel of an ordered call binds its successor, so that goes first.
-// No record links a handler to an awaited call that is no child, so a filter can cancel that call first and start a fallback.
+// The cancel of a running call frees a concurrency slot, so the calls of its method that wait for one go first.
+//
+// A handler can also wait for a call that it has submitted, which therefore counts as its detached child.
 
 // ancestorPollInterval separates the lookups of ancestors whose cancel is undecided.
 const ancestorPollInterval = 50 * time.Millisecond
@@ -27,7 +29,9 @@ type orderingQueue struct{ instance, service, key string }
 type plannedCall struct {
 	adminapi.CancelResult
 
+	// parentID is the parent, the submitter, or the re-drive, which takes over the waits of a failed call.
 	parentID base.CallID
+	callee   string
 	queue    orderingQueue
 	// selectionIndex is the index of a selected call in cancelPlan.selectedCalls.
 	selectionIndex int
@@ -36,20 +40,39 @@ type plannedCall struct {
 	// hasEnded can be newer than State. It is also set if no known instance stores the call.
 	hasEnded                                    bool
 	isSelected, isBound, isDetached, isAncestor bool
+	isSubmitted, isDelayed                      bool
 }
 
 func newPlannedCall(call *adminapi.Record) *plannedCall {
 	planned := &plannedCall{
-		CancelResult: adminapi.CancelResult{Instance: call.Instance, CallID: call.CallID, Method: call.Method, State: call.State},
-		parentID:     call.Parent, isParentKnown: call.IsRoot || !call.Parent.IsZero(), isBound: call.Bound, isDetached: call.Detached,
-		hasEnded: call.State.IsFinal(),
+		CancelResult:  adminapi.CancelResult{CallID: call.CallID, State: call.State},
+		isParentKnown: call.IsRoot || !call.Parent.IsZero(), isBound: call.Bound, isDelayed: !call.Bound && !call.WakeAt.IsZero(),
+	}
+	planned.applyRecord(call)
+	return planned
+}
+
+// applyRecord sets the fields that an ancestor needs.
+func (c *plannedCall) applyRecord(call *adminapi.Record) {
+	c.Instance, c.Method, c.callee, c.hasEnded = call.Instance, call.Method, call.Peer, call.State.IsFinal()
+	switch c.isSubmitted = !call.Submitter.IsZero() && !c.hasEnded; {
+	case c.isSubmitted:
+		c.parentID, c.isDetached = call.Submitter, true
+	case !call.RedrivenAs.IsZero():
+		c.parentID, c.isDetached = call.RedrivenAs, false
+	default:
+		c.parentID, c.isDetached = call.Parent, call.Detached
 	}
 	if call.OrderingKey != "" {
 		service, _, _ := strings.Cut(call.Method, ".")
-		planned.queue = orderingQueue{call.Instance, service, call.OrderingKey}
+		c.queue = orderingQueue{call.Instance, service, call.OrderingKey}
 	}
-	return planned
 }
+
+func (c *plannedCall) isRunning() bool { return c.isBound && c.State == base.StateRunning }
+
+// mayTakeSlot reports whether the call may start as soon as a running call of its method has ended.
+func (c *plannedCall) mayTakeSlot() bool { return !c.isRunning() && !c.isDelayed }
 
 // cancelPlan sends the cancel requests of one command.
 type cancelPlan struct {
@@ -60,7 +83,7 @@ type cancelPlan struct {
 	listingFailures []adminapi.Failure
 	// outcomeDeadline ends the wait for outcomes. If it is zero, no request waits.
 	outcomeDeadline time.Time
-	// keepsOrder says that the operator has chosen the order of selectedCalls. A handler can wait for a call that is no child.
+	// keepsOrder says that the operator has chosen the order of selectedCalls. A handler can wait for a call that it has not made.
 	keepsOrder bool
 
 	callsByID       map[base.CallID]*plannedCall
@@ -127,6 +150,46 @@ func (p *cancelPlan) findAncestors(ctx context.Context) {
 		unknownIDs = p.addParent(unknownIDs, call)
 	}
 	p.refreshCalls(ctx, unknownIDs)
+	p.unlinkSuccessors(ctx)
+}
+
+// unlinkSuccessors clears parentID of each selected call that the cancel of its submitter would start, by freeing an ordering key or a
+// concurrency slot. A submitter that waits for the call has left it a slot already.
+func (p *cancelPlan) unlinkSuccessors(ctx context.Context) {
+	callsByMethod := map[string][]*plannedCall{}
+	for _, call := range p.selectedCalls {
+		switch submitter := p.callsByID[call.parentID]; {
+		case !call.isSubmitted:
+		case call.queue != orderingQueue{} && call.queue == submitter.queue:
+			call.parentID = base.CallID{}
+		case call.Method == submitter.Method && call.mayTakeSlot():
+			callsByMethod[call.Method] = append(callsByMethod[call.Method], call)
+		}
+	}
+	for method, calls := range callsByMethod {
+		isAwaited, failures := p.listAwaitedCalls(ctx, method)
+		for _, call := range calls {
+			if !isAwaited[call.CallID] && !hasFailure(failures, p.callsByID[call.parentID].callee) {
+				call.parentID = base.CallID{}
+			}
+		}
+	}
+}
+
+// listAwaitedCalls returns the calls for which the handlers of method wait now.
+func (p *cancelPlan) listAwaitedCalls(ctx context.Context, method string) (isAwaited map[base.CallID]bool, _ []adminapi.Failure) {
+	filter := adminapi.Filter{Kinds: []adminapi.Kind{adminapi.KindRun}, States: []base.State{base.StateRunning}, Method: method, NewestFirst: true}
+	replies := adminapi.Broadcast(p.known, func(callee adminapi.Target) (ids []base.CallID, _ error) {
+		err := visitRecords(ctx, callee, filter, func(run adminapi.Record) { ids = append(ids, run.AwaitedCalls...) })
+		return ids, err
+	})
+	isAwaited = map[base.CallID]bool{}
+	for _, reply := range replies {
+		for _, id := range reply.Result {
+			isAwaited[id] = true
+		}
+	}
+	return isAwaited, adminapi.ListFailures(replies)
 }
 
 // addParent marks the parent of call as an ancestor, and appends its id to unknownIDs if it is new in callsByID.
@@ -148,8 +211,8 @@ func (p *cancelPlan) refreshCalls(ctx context.Context, ids []base.CallID) (final
 	visitCalls(ctx, p.known, ids, func(id base.CallID, found adminapi.Record, err error) {
 		switch call := p.callsByID[id]; {
 		case err == nil:
-			call.Instance, call.parentID, call.isDetached, call.isParentKnown = found.Instance, found.Parent, found.Detached, true
-			call.hasEnded = found.State.IsFinal()
+			call.applyRecord(&found)
+			call.isParentKnown = true
 			if parentIDs = p.addParent(parentIDs, call); call.hasEnded {
 				finalCount++
 			}
@@ -166,9 +229,10 @@ func (p *cancelPlan) refreshCalls(ctx context.Context, ids []base.CallID) (final
 }
 
 // listReadyCalls returns those of remaining, which is newest first, that can be cancelled now, and the ancestors for which the others wait.
-// Before the last pass, the predecessors of a waiting call wait too, unless another call could wait for them.
+// Before the last pass, the calls whose cancel would start a waiting one wait too, unless another call could wait for them.
 func (p *cancelPlan) listReadyCalls(remaining []*plannedCall, isLastPass bool) (ready []*plannedCall, awaitedIDs []base.CallID) {
 	isAwaited, hasWaitingCall := map[base.CallID]bool{}, map[orderingQueue]bool{}
+	hasSlotWaiter := map[string]bool{}
 	for _, call := range remaining {
 		ancestor, _ := p.findUndecidedAncestor(call)
 		switch {
@@ -176,8 +240,13 @@ func (p *cancelPlan) listReadyCalls(remaining []*plannedCall, isLastPass bool) (
 			isAwaited[ancestor.CallID], hasWaitingCall[call.queue] = true, call.queue != orderingQueue{}
 		case !hasWaitingCall[call.queue] || call.isAncestor || isLastPass:
 			ready = append(ready, call)
+			continue
 		}
+		hasSlotWaiter[call.Method] = hasSlotWaiter[call.Method] || call.mayTakeSlot()
 	}
+	ready = slices.DeleteFunc(ready, func(call *plannedCall) bool {
+		return hasSlotWaiter[call.Method] && call.isRunning() && !call.isAncestor && !isLastPass
+	})
 	return ready, slices.Collect(maps.Keys(isAwaited))
 }
 
@@ -197,57 +266,6 @@ func (p *cancelPlan) findUndecidedAncestor(call *plannedCall) (ancestor *planned
 		ancestor = parent
 	}
 	return ancestor, isAffected || isParentAffected && !call.isDetached
-}
-
-// listBatches splits ready, which is newest first, into the batches that are cancelled one after another. The successors in a queue
-// are unbound and go first, since the cancel of a parent can end their predecessor on any instance.
-func (p *cancelPlan) listBatches(ready []*plannedCall) [][]*plannedCall {
-	var first, others []*plannedCall
-	for _, call := range ready {
-		if !call.isBound && (!p.keepsOrder || call.queue != orderingQueue{}) {
-			first = append(first, call)
-		} else {
-			others = append(others, call)
-		}
-	}
-	if !p.keepsOrder {
-		return [][]*plannedCall{first, others}
-	}
-	slices.SortFunc(others, func(a, b *plannedCall) int { return cmp.Compare(a.selectionIndex, b.selectionIndex) })
-	batches := [][]*plannedCall{first}
-	for _, methodCalls := range splitConsecutiveCalls(others, func(call *plannedCall) string { return call.Method }) {
-		batches = append(batches, listMethodBatches(methodCalls)...)
-	}
-	return batches
-}
-
-// listMethodBatches orders calls of one method. The running ones go last, since the others would take their concurrency slots,
-// and keep their order across instances.
-func listMethodBatches(calls []*plannedCall) [][]*plannedCall {
-	var unbound, waiting, running []*plannedCall
-	for _, call := range calls {
-		switch {
-		case !call.isBound:
-			unbound = append(unbound, call)
-		case call.State != base.StateRunning:
-			waiting = append(waiting, call)
-		default:
-			running = append(running, call)
-		}
-	}
-	batches := append([][]*plannedCall{unbound, waiting}, splitConsecutiveCalls(running, func(call *plannedCall) string { return call.Instance })...)
-	return slices.DeleteFunc(batches, func(batch []*plannedCall) bool { return len(batch) == 0 })
-}
-
-// splitConsecutiveCalls splits calls at each change of the result of getKey.
-func splitConsecutiveCalls(calls []*plannedCall, getKey func(*plannedCall) string) (groups [][]*plannedCall) {
-	for index, call := range calls {
-		if index == 0 || getKey(call) != getKey(calls[index-1]) {
-			groups = append(groups, nil)
-		}
-		groups[len(groups)-1] = append(groups[len(groups)-1], call)
-	}
-	return groups
 }
 
 // sendRequests cancels calls, in their order on each instance.
@@ -284,6 +302,6 @@ func (p *cancelPlan) explainSkip(call *plannedCall) error {
 	if !ancestor.isParentKnown {
 		cause = fmt.Sprintf("cannot be read (%v)", p.lookupErr)
 	}
-	return newExitError(exitFailure, "child calls such as %s were skipped, because call %s %s, and a parent could answer their cancel "+
-		"with a fallback; repeat the command later, or cancel a child alone by its id", call.CallID, ancestor.CallID, cause)
+	return newExitError(exitFailure, "calls such as %s were skipped, because call %s %s, and the handler that made them could answer their cancel "+
+		"with a fallback; repeat the command later, or cancel such a call alone by its id", call.CallID, ancestor.CallID, cause)
 }

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -155,4 +158,139 @@ func TestCancelPlanCancelsWaitingCallsOfMethodFirst(t *testing.T) {
 	plan := &cancelPlan{session: &session{}, selectedCalls: calls, keepsOrder: true}
 	plan.findAncestors(t.Context())
 	require.Equal(t, [][]*plannedCall{nil, calls[4:], calls[2:4], calls[:1], calls[1:2]}, plan.listBatches(calls))
+}
+
+func TestCancelPlanCancelsWaitingCallsFirstAmongAlternatingMethods(t *testing.T) {
+	t.Parallel()
+	var calls []*plannedCall
+	for index, call := range []adminapi.Record{
+		{Method: "booking.book", State: callkernel.StateRunning, Bound: true},
+		{Method: "booking.book", State: callkernel.StatePending, WakeAt: time.Unix(1, 0)},
+		{Method: "booking.remind", State: callkernel.StatePending},
+		{Method: "booking.book", State: callkernel.StatePending, Bound: true},
+	} {
+		call.CallID, call.IsRoot = callkernel.CallID{Epoch: 1, Counter: base.RecordID(index + 1)}, true
+		calls = append(calls, newPlannedCall(&call))
+	}
+	plan := &cancelPlan{session: &session{}, selectedCalls: calls, keepsOrder: true}
+	plan.findAncestors(t.Context())
+	require.Equal(t, [][]*plannedCall{nil, calls[3:], calls[:1], calls[1:2], calls[2:3]}, plan.listBatches(calls))
+}
+
+func TestCancelPlanOrdersSubmittedCalls(t *testing.T) {
+	t.Parallel()
+	newID := func(counter base.RecordID) callkernel.CallID { return callkernel.CallID{Epoch: 1, Counter: counter} }
+	var calls []*plannedCall
+	for index, call := range []adminapi.Record{
+		{Method: "booking.trip", State: callkernel.StateFailed, Bound: true, RedrivenAs: newID(2)},
+		{Method: "booking.trip", State: callkernel.StateRunning, Bound: true, OrderingKey: "customer"},
+		{Method: "booking.book", State: callkernel.StatePending, Submitter: newID(2), OrderingKey: "customer"}, // The end of 2 would bind it.
+		{Method: "payments.charge", State: callkernel.StateRunning, Bound: true},                               // Its end would start 5.
+		{Method: "payments.charge", State: callkernel.StatePending, Bound: true, Submitter: newID(1)},
+	} {
+		call.CallID, call.IsRoot = newID(base.RecordID(index+1)), true
+		calls = append(calls, newPlannedCall(&call))
+	}
+	plan := &cancelPlan{session: &session{}, selectedCalls: calls}
+	plan.findAncestors(t.Context())
+	ready, awaitedIDs := plan.listReadyCalls(calls, false)
+	require.Equal(t, calls[:3], ready)
+	require.Equal(t, []callkernel.CallID{newID(2)}, awaitedIDs)
+	calls[1].hasEnded = true
+	ready, _ = plan.listReadyCalls(calls[3:], false)
+	require.Equal(t, calls[3:], ready)
+}
+
+// runListInspector answers each listing with runs.
+type runListInspector struct {
+	adminapi.Inspector
+
+	runs []adminapi.Record
+}
+
+func (i runListInspector) ListRecords(context.Context, adminapi.Filter) (adminapi.Page, error) {
+	return adminapi.Page{Records: i.runs}, nil
+}
+
+func TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod(t *testing.T) {
+	t.Parallel()
+	handler := adminapi.Record{
+		CallID: callkernel.CallID{Epoch: 1, Counter: 1}, Method: "booking.trip", State: callkernel.StateRunning, IsRoot: true, Bound: true,
+	}
+	awaited := adminapi.Record{CallID: callkernel.CallID{Epoch: 1, Counter: 2}, Method: handler.Method, Submitter: handler.CallID, IsRoot: true}
+	other := adminapi.Record{CallID: callkernel.CallID{Epoch: 1, Counter: 3}, Method: handler.Method, Submitter: handler.CallID, IsRoot: true}
+	inspector := runListInspector{runs: []adminapi.Record{{AwaitedCalls: []callkernel.CallID{awaited.CallID}}}}
+	calls := []*plannedCall{newPlannedCall(&other), newPlannedCall(&handler), newPlannedCall(&awaited)}
+	plan := &cancelPlan{session: &session{known: adminapi.Fleet{{Name: "booking-1", Inspector: inspector}}}, selectedCalls: calls}
+	plan.findAncestors(t.Context())
+	ready, _ := plan.listReadyCalls(calls, false)
+	require.Equal(t, calls[:2], ready)
+	require.Equal(t, [][]*plannedCall{calls[:1], {}, calls[1:2]}, plan.listBatches(ready))
+}
+
+// startSubmitters starts a deployment in which a trip makes a call that is no child, and reports its id as progress. For the request
+// "charge", that is a charge, and otherwise a trip. The handler waits for it, unless the request is "continue".
+// unexpectedCount counts the fallbacks and the starts of those trips.
+func startSubmitters(t *testing.T) (_ *deployment, unexpectedCount *atomic.Int64) {
+	d, unexpectedCount := newDeployment(t, "web-1", "booking-1", "payments-1"), new(atomic.Int64)
+	d.web, d.booking, d.payments = d.Nodes[0], d.Nodes[1], d.Nodes[2]
+	d.booking.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		tripMethod.Handle(k, func(ctx context.Context, run *callkernel.Run, request string) (_ callkernel.CommitFunc[string], err error) {
+			method, payload := tripMethod, "unexpected"
+			switch request {
+			case "unexpected":
+				unexpectedCount.Add(1)
+				return nil, nil
+			case "charge":
+				method, payload = chargeMethod, "block"
+			}
+			var id callkernel.CallID
+			err = k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+				id, err = method.Call(ctx, tx, payload)
+				return err
+			})
+			if err = errors.Join(err, run.ReportProgress(ctx, id.String())); err != nil {
+				return nil, err
+			}
+			if request == "continue" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			_, _ = method.Wait(ctx, k, id) // The fallback follows any outcome.
+			return func(context.Context, *callkernel.Tx) (string, error) {
+				unexpectedCount.Add(1)
+				return "invoice", nil
+			}, nil
+		}, callkernel.WithConcurrencyLimit(1))
+	}
+	d.Start()
+	return d, unexpectedCount
+}
+
+func TestCancelOfHandlerAndSubmittedCallStartsNoWork(t *testing.T) {
+	t.Parallel()
+	for _, request := range []string{"charge", "continue"} {
+		t.Run(request, func(t *testing.T) {
+			t.Parallel()
+			d, unexpectedCount := startSubmitters(t)
+			tripID := kerneltest.Call(d.web, tripMethod, request)
+			status := d.web.WaitForStatus(tripID, func(status callkernel.Status) bool { return status.Progress != "" })
+			submittedID, err := callkernel.ParseCallID(status.Progress)
+			require.NoError(t, err)
+			kerneltest.WaitUntil(t, "the handler waits", func() bool {
+				run := d.getTrace(tripID).Callee
+				return request == "continue" || run != nil && slices.Contains(run.AwaitedCalls, submittedID)
+			})
+			ids := []string{submittedID.String(), tripID.String()}
+			if request == "continue" {
+				slices.Reverse(ids)
+			}
+			results := decodeOutput[[]adminapi.CancelResult](d, 0, "cancel", "--timeout=2m", ids[0], ids[1])
+			require.Len(t, results, 2)
+			d.web.WaitForState(tripID, callkernel.StateCancelled)
+			d.booking.WaitForState(submittedID, callkernel.StateCancelled)
+			require.Zero(t, unexpectedCount.Load())
+		})
+	}
 }

@@ -58,6 +58,8 @@ type Record struct {
 	Retrying       bool      `json:"retrying,omitzero"`
 	Suspended      bool      `json:"suspended,omitzero"`
 	AwaitedSignals []string  `json:"awaited_signals,omitzero"`
+	// AwaitedCalls are those for which the handler of a run waits, other than as its children.
+	AwaitedCalls []base.CallID `json:"awaited_calls,omitzero"`
 	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. Compensates is the hook's call.
 	IsCompensation bool        `json:"compensation,omitzero"`
 	Compensates    base.CallID `json:"compensates,omitzero"`
@@ -72,6 +74,8 @@ type Record struct {
 	// The listings of an earlier release have neither.
 	Parent base.CallID `json:"parent,omitzero"`
 	IsRoot bool        `json:"root,omitzero"`
+	// Submitter is the call whose long handler has made this root call, and may wait for it.
+	Submitter base.CallID `json:"submitter,omitzero"`
 	// Redrives is the failed call that this one repeats, and RedrivenAs the call that repeats this one. Redrivable marks a
 	// failed call that has no re-drive yet, and is not a step of a parent.
 	Redrives   base.CallID `json:"redrives,omitzero"`

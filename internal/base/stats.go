@@ -143,4 +143,6 @@ type RunActivity struct {
 	StepStartedAt time.Time
 	// Signals are the names of the signals for which the handler waits.
 	Signals []string
+	// Calls are those for which the handler waits, other than as its children.
+	Calls []CallID
 }

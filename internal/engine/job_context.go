@@ -99,6 +99,14 @@ func IsAwaitedByRedrive(ctx context.Context, owner string) bool {
 	return ok && job.abortsFailedRun && job.instance != owner
 }
 
+// GetSubmitter returns CallOptions.Submitter of a call that the function with ctx commits before it returns.
+func GetSubmitter(ctx context.Context) base.CallID {
+	if job, ok := ctx.Value(jobContextKey{}).(*jobContext); ok && job.kind == protocol.LongHandler {
+		return job.callID
+	}
+	return base.CallID{}
+}
+
 // getDraftOrigin returns zero unless ctx belongs to a handler or hook of this instance.
 func (e *Engine) getDraftOrigin(ctx context.Context) protocol.DraftOrigin {
 	if job, ok := ctx.Value(jobContextKey{}).(*jobContext); ok && job.instance == e.options.Self.Name {

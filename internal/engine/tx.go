@@ -28,7 +28,9 @@ type Tx struct {
 	context     txContext
 	readOnly    bool
 	isMigration bool
-	ended       atomic.Bool
+	// isUpdate says that the caller of Update continues after the commit, unlike a handler or hook that the transaction ends.
+	isUpdate bool
+	ended    atomic.Bool
 	// callCount and callBytes sum the calls, signals and timers of the function.
 	callCount, callBytes int
 }
@@ -61,7 +63,7 @@ func (u *update) run() error {
 	if err := u.engine.machine.CheckAvailable(); err != nil {
 		return err
 	}
-	err := u.engine.runWithSchemaVersion(func() error { return u.engine.runTx(u.ctx, &Tx{isMigration: u.isMigration}, u.fn) })
+	err := u.engine.runWithSchemaVersion(func() error { return u.engine.runTx(u.ctx, &Tx{isMigration: u.isMigration, isUpdate: true}, u.fn) })
 	u.hasFailed, u.schemaVersion = err != nil, u.engine.machine.GetSchemaVersion()
 	return err
 }
@@ -218,6 +220,9 @@ func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.Cal
 	}
 	tx.engine.interceptCall(ctx, request)
 	MarkCompensation(tx.context.Context, request)
+	if tx.isUpdate {
+		request.Submitter = GetSubmitter(tx.context.Context)
+	}
 	if request.OrderingKey != "" {
 		if run := tx.engine.findRedrive(tx.context.Context); run != nil && run.endPredecessorDeferrals(request) {
 			return base.CallID{}, errChildIsRepeated

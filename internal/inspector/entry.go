@@ -48,7 +48,7 @@ func (q *query) convertCall(call *record.CallRecord) adminapi.Record {
 		}
 	}
 	stored.Redrives, stored.RedrivenAs, stored.Redrivable = call.GetOptions().Redrives, call.RedrivenAs, call.IsRedrivable()
-	stored.MayBeReplaced = call.MayBeReplaced()
+	stored.MayBeReplaced, stored.Submitter = call.MayBeReplaced(), call.GetOptions().Submitter
 	if call.Phase == record.PhaseDelayed {
 		stored.WakeAt = call.NotBefore.Time()
 	}

@@ -104,6 +104,7 @@ func (e explainer) addActivities(entries []*entry) {
 		if !isActive {
 			continue
 		}
+		run.AwaitedCalls = activity.Calls
 		if run.AwaitedSignals, run.runningStep = activity.Signals, activity.Step; activity.Step != "" && run.isDetailed {
 			run.Steps = append(run.Steps, adminapi.Step{Event: adminapi.Event{
 				Kind: string(record.ValueStep), Name: activity.Step, State: adminapi.StepRunning, StartedAt: activity.StepStartedAt, Attempt: run.Attempt,

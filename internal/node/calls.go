@@ -31,7 +31,7 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsRes
 		return engine.Call{}, err
 	}
 	engine.MarkCompensation(ctx, call)
-	call.MayRepeat = engine.MayRepeat(ctx)
+	call.MayRepeat, call.Submitter = engine.MayRepeat(ctx), engine.GetSubmitter(ctx)
 	engine.NoteUnsavedWork(ctx)
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Warn)
 	service, shard := n.getService(), directory.GetShard(call.IdempotencyKey)

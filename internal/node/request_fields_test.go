@@ -19,6 +19,7 @@ func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
 		Metadata: map[string]string{"a": "b"}, Labels: map[string]string{"c": "d"}, Start: protocol.NewAbsoluteTime(time.Unix(4, 0)),
 		Deadline: protocol.NewRelativeTime(time.Second), Detached: true, IsCompensation: true, Compensates: base.CallID{Epoch: 5, Counter: 6},
 		RequiresResultHook: true, SubmitterBuild: 7, FieldHashes: []byte{8}, MayRepeat: true, IsAwaitedByRedrive: true,
+		Submitter: base.CallID{Epoch: 9, Counter: 10},
 	}}
 	for field, value := range reflect.ValueOf(sent.call).Fields() {
 		require.Equal(t, field.Name == "AllowsAnyInstance", value.IsZero(), "the sample must set field %s", field.Name)

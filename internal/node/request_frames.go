@@ -84,6 +84,7 @@ type requestSuffix struct {
 	cancelToken, submitterBuild        uint64
 	fieldHashes                        string
 	signalSender                       protocol.SignalSender
+	submitter                          base.CallID
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
@@ -94,6 +95,7 @@ func (s *requestSuffix) codeFields(c *binenc.Coder) {
 	binenc.Fixed64(c, &s.submitterBuild)
 	binenc.String(c, &s.fieldHashes)
 	s.signalSender.CodeFields(c)
+	c.CallID(&s.submitter)
 }
 
 func (t *processTime) codeFields(c *binenc.Coder) {
@@ -104,14 +106,14 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
 		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.IsAwaitedByRedrive, r.call.Compensates,
-		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes), r.signalSender,
+		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes), r.signalSender, r.call.Submitter,
 	}
 }
 
 func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
 	r.startTime, r.cancelToken, r.call.SubmitterBuild, r.call.MayRepeat = s.startTime, s.cancelToken, s.submitterBuild, s.mayRepeat
-	r.signalSender, r.call.IsAwaitedByRedrive = s.signalSender, s.isAwaitedByRedrive
+	r.signalSender, r.call.IsAwaitedByRedrive, r.call.Submitter = s.signalSender, s.isAwaitedByRedrive, s.submitter
 	if s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
 	}

@@ -150,6 +150,10 @@ func (m *Machine) draftNewCall(draft *Draft, request *CallRequest, parent base.R
 			c.Options = cmp.Or(c.Options, &record.CallOptions{})
 			c.Options.FollowsCancel = true
 		}
+		if !request.Submitter.IsZero() && !request.Method.IsTimer() {
+			c.Options = cmp.Or(c.Options, &record.CallOptions{})
+			c.Options.Submitter = request.Submitter
+		}
 	}
 	draft.calls = append(draft.calls, c)
 	return c.ID, nil

@@ -62,6 +62,8 @@ type CallRequest struct {
 	Compensates       base.CallID
 	// IsAwaitedByRedrive becomes CallOptions.IsAwaitedByRedrive.
 	IsAwaitedByRedrive bool
+	// Submitter becomes CallOptions.Submitter.
+	Submitter base.CallID
 	// MayRepeat is Draft.MayRepeat of the function that submits the request, which may run on another node.
 	MayRepeat bool
 	// RequiresResultHook says that the release of the node that forwards the request has an OnResult hook for Method.

@@ -52,8 +52,15 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 		case r.Wait != nil && len(r.Wait.Signals) > 0:
 			activities[r.CallID] = base.RunActivity{Signals: slices.Clone(r.Wait.Signals)}
 		case r.current != nil:
+			var activity base.RunActivity
+			for _, wait := range r.current.waits {
+				activity.Calls = append(activity.Calls, wait.Call)
+			}
 			if running := r.current.runningStep.Load(); running != nil {
-				activities[r.CallID] = base.RunActivity{Step: running.name, StepStartedAt: running.startedAt.Time()}
+				activity.Step, activity.StepStartedAt = running.name, running.startedAt.Time()
+			}
+			if activity.Step != "" || len(activity.Calls) > 0 {
+				activities[r.CallID] = activity
 			}
 		}
 	}

@@ -67,6 +67,9 @@ type CallOptions struct {
 	// FollowsCancel marks a call that OnResult has made for a call with a cancel request other than a deadline's.
 	// It can be a refund, so a cancel by filter skips it. It needs DecisionFormat.
 	FollowsCancel bool
+	// Submitter is the call whose long handler has made this one before it returned, and so may wait for it. It is zero in a child and
+	// in a re-drive, and needs DecisionFormat.
+	Submitter base.CallID
 	// RoutingKey, IdempotencyKey and Labels are in the search index. A re-drive has those of the failed call.
 	RoutingKey, IdempotencyKey string
 	Labels                     map[string]string

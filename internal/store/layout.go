@@ -297,9 +297,12 @@ func codeCallOptions(c *binenc.Coder, pointer **record.CallOptions) {
 	binenc.Uint(c, &options.Parent)
 	compensatesCall := options.Compensates != base.CallID{}
 	hasTerms, isRedrive := options.RoutingKey != "" || options.IdempotencyKey != "" || len(options.Labels) > 0, !options.Redrives.IsZero()
-	hasFingerprint, hasFieldHashes := options.Fingerprint != 0, len(options.FieldHashes) > 0
+	hasFingerprint, hasFieldHashes, hasSubmitter := options.Fingerprint != 0, len(options.FieldHashes) > 0, !options.Submitter.IsZero()
 	c.Flags(&options.Detached, &options.HasIdempotencyKey, &options.IsCompensation, &compensatesCall, &hasTerms, &isRedrive, &hasFingerprint,
-		&hasFieldHashes, &options.IsAwaitedByRedrive, &options.FollowsCancel)
+		&hasFieldHashes, &options.IsAwaitedByRedrive, &options.FollowsCancel, &hasSubmitter)
+	if hasSubmitter {
+		c.CallID(&options.Submitter)
+	}
 	if hasFieldHashes {
 		c.Bytes(&options.FieldHashes)
 	}
