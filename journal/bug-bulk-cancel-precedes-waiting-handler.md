@@ -5,5 +5,5 @@
 - **Cause:** The command sorted all calls from the newest to the oldest.
 - **Fix:** Ids keep their order, except that children wait for their ancestors, and the unbound calls of an ordering key go first. A request holds only consecutive ids of one method, whose [running calls go last](bug-cancel-by-ids-starts-waiting-calls.md).
 - **Cost:** Up to one request per id.
-- **Limit:** No record links such a call to the handler that waits for it, so [a filter cannot order the two](bug-filter-cancel-precedes-waiting-handler.md).
+- **Limit:** A filter needed [a link from the call to its handler](bug-filter-cancel-precedes-waiting-handler.md).
 - **Test:** `TestCancelPlanKeepsOrderOfIDs`, and `testdata/bugs/sagas/bulk-cancel-precedes-waiting-handler`.

@@ -6,5 +6,5 @@
 - **Rejected:** Treating it as settled once its hook has made a call would hide a refund whose hook only alerts.
 - **Fix:** Only its id re-drives an expired compensation. `status` still reports it, and its advice names the hook.
 - **Cost:** A drain no longer fails because of one, and the status page has no button for it.
-- **Limit:** A compensation that has failed is selected like any failed call, as in 0579392, [even if its hook has replaced it](bug-filter-redrives-replaced-refund.md). `calls show` omits the replacement.
+- **Limit:** A compensation that has failed needed [another fix](bug-filter-redrives-replaced-refund.md). `calls show` omits the replacement.
 - **Test:** `TestExpiredCompensationIsReportedAndRedriven`, and `testdata/bugs/sagas/redrive-repeats-retried-refund`.
