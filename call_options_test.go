@@ -150,6 +150,58 @@ func TestSameInstanceAsFollowsMovedShard(t *testing.T) {
 	}
 }
 
+func TestSameInstanceAsReachesInstanceWhileShardHasNoOwner(t *testing.T) {
+	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+	caller, callee, other, blocker := nodes[0], nodes[1], nodes[2], newLatch()
+	startNode(caller)
+	startNode(callee, handleCharge, handleRefund)
+	startNode(other, handleRefund, handleLong(charge, blocker.blockAttempt))
+	chargeID := completeCall(t, caller, charge, 1, findRoutingKey(5))
+	orderingKey := callkernel.WithOrderingKey("booking")
+	kerneltest.Call(caller, charge, 2, findRoutingKey(1023), orderingKey) // It delays the refund until the shards are unassigned.
+	receiveValue(t, blocker.arrivals)
+	kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID), orderingKey)
+	removeShardAssignment(t, caller)
+	waitForRelease(t, callee)
+	blocker.release()
+	completeCall(t, caller, refund, 2, callkernel.WithSameInstanceAs(chargeID), orderingKey)
+	require.Equal(t, []int{1, 2}, listEffects(t, callee, "refund"))
+}
+
+func TestFormerOwnerRejectsSameInstanceAsFromDirectoryWithoutShards(t *testing.T) {
+	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+	caller, oldOwner, newOwner := nodes[0], nodes[1], nodes[2]
+	shared := caller.Config.Directory
+	var err error
+	caller.Config.Directory, err = callkernel.NewDirectoryWithServices(shared.ListServices(), shared.ListInstances()...)
+	require.NoError(t, err)
+	startNode(caller)
+	startNode(oldOwner, handleCharge, handleRefund)
+	startNode(newOwner, handleRefund)
+	chargeID := completeCall(t, caller, charge, 1, findRoutingKey(5))
+	removeShardAssignment(t, caller)
+	assignAllShards(t, oldOwner, newOwner)
+	waitForRelease(t, oldOwner)
+
+	refundID := kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID))
+	kerneltest.WaitUntil(t, "the old owner has answered the refund", func() bool {
+		status := caller.GetStatus(refundID)
+		return status.State.IsFinal() || callkernel.GetCode(status.Err) == callkernel.CodeWrongShard
+	})
+	require.Empty(t, listEffects(t, oldOwner, "refund"))
+	require.NoError(t, caller.Config.Directory.Replace(shared.ListInstances()...))
+	kerneltest.WaitUntil(t, "the new owner has run the refund", func() bool { return len(listEffects(t, newOwner, "refund")) == 1 })
+}
+
+// removeShardAssignment lists the instances in the directory of node without shards.
+func removeShardAssignment(t *testing.T, node *kerneltest.Node) {
+	entries := node.Config.Directory.ListInstances()
+	for index := range entries {
+		entries[index].Shards = ""
+	}
+	require.NoError(t, node.Config.Directory.Replace(entries...))
+}
+
 func TestIdempotencyKeyReturnsFirstCall(t *testing.T) {
 	_, caller, callee := startPair(t, handleCharge, handleRefund)
 	key := callkernel.WithIdempotencyKey("order-1")

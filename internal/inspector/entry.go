@@ -1,6 +1,7 @@
 package inspector
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
@@ -113,7 +114,7 @@ func (q *query) getCallee(call *record.CallRecord) string {
 		return names[0]
 	}
 	owner, _ := q.directory.GetOwner(call.Method.Service, int(call.Shard))
-	return owner
+	return cmp.Or(owner, call.GetOptions().Instance)
 }
 
 func (q *query) getPeerName(id record.ChannelID) string {

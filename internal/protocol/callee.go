@@ -99,7 +99,8 @@ func (m *Machine) receiveCall(s *session, message *wire.Call) {
 		return
 	}
 	r.Request, r.Metadata, r.Deadline = m.newPayload(message.Request), message.Metadata, message.Deadline
-	r.Shard, r.HasShard = max(message.Shard, 0), message.Shard != wire.NoShard
+	shard := m.getReceivedShard(message)
+	r.Shard, r.HasShard = max(shard, 0), shard != wire.NoShard
 	r.sharesFrame, r.isFresh = true, message.Lane == wire.LaneFresh
 	m.applyCallTerms(r, message.Terms)
 	m.scheduleTask(&r.task)
@@ -114,7 +115,7 @@ func (m *Machine) checkCall(s *session, target *method, message *wire.Call) (may
 	if !target.hasHandler() {
 		return true, m.newMissingFunctionError(target, "handler")
 	}
-	if message.Shard != wire.NoShard {
+	if m.getReceivedShard(message) != wire.NoShard {
 		isAwaited := message.Terms != nil && message.Terms.IsAwaited || m.handoff.senders.IsAdmitted(target.name)
 		if err := m.checkShard(int(message.Shard), isAwaited); err != nil {
 			return true, err

@@ -146,7 +146,7 @@ func (m *Machine) sendCall(c *call, s *session) {
 	options := c.GetOptions()
 	m.events[eventCallSent]++
 	m.outputs.call = wire.Call{
-		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Shard: c.Shard, Lane: c.credit.lane,
+		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Shard: m.getSentShard(c, s), Lane: c.credit.lane,
 		Deadline: options.Deadline, Metadata: options.Metadata, Request: c.Request.Data, Terms: m.buildCallTerms(c, s),
 	}
 	m.send(s, &m.outputs.call)

@@ -1,12 +1,14 @@
 package protocol
 
 import (
+	"math"
 	"strconv"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -45,9 +47,13 @@ func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.Call
 	case earlier.Method.Service != service:
 		return 0, "", base.Errorf(base.CodeInvalidArgument, "WithSameInstanceAs: %s is a call of %s, not of service %s", id, earlier.Method, service)
 	case earlier.Channel != 0 && earlier.State != base.StatePending:
-		// The rows of a shard move with it, so the call is routed by the shard. The instance only makes a drain wait for the call.
+		// The rows of a shard move with it, so the call is routed by the shard. The instance makes a drain wait for the call,
+		// and runs it while the shard has no owner.
 		if owner, isOwned := m.directory.GetOwner(service, int(earlier.Shard)); isOwned {
 			return earlier.Shard, owner, nil
+		}
+		if m.hasFormat(record.DecisionFormat) { // An earlier release has no route for a shard without an owner.
+			return earlier.Shard, m.GetPeerName(earlier.Channel), nil
 		}
 		return wire.NoShard, m.GetPeerName(earlier.Channel), nil
 	case earlier.Shard != wire.NoShard || earlier.GetOptions().Instance != "":
@@ -69,14 +75,50 @@ type route struct {
 	fingerprint uint64
 }
 
+// unassignedShardFingerprint separates the calls that a later assignment of shards reroutes from the other calls to their instance.
+const unassignedShardFingerprint = math.MaxUint64
+
 func (m *Machine) getRoute(c *call) route {
-	if c.Shard != wire.NoShard {
-		owner, _ := m.directory.GetOwner(c.Method.Service, int(c.Shard))
+	if owner, isOwned := m.directory.GetOwner(c.Method.Service, int(c.Shard)); isOwned {
 		return route{method: c.task.method, isFixed: true, instance: owner, fingerprint: m.directory.GetShardFingerprint(owner)}
 	}
 	instance := c.GetOptions().Instance
 	listed, _ := m.directory.GetInstance(instance)
-	return route{method: c.task.method, isFixed: instance != "", instance: listed.Name}
+	r := route{method: c.task.method, isFixed: instance != "" || c.Shard != wire.NoShard, instance: listed.Name}
+	if c.Shard != wire.NoShard && r.instance != "" {
+		r.fingerprint = unassignedShardFingerprint
+	}
+	return r
+}
+
+// isUnassignedShard reports whether shard is set, and the directory assigns it to no instance of service.
+func (m *Machine) isUnassignedShard(service string, shard wire.Shard) bool {
+	if shard == wire.NoShard {
+		return false
+	}
+	_, isOwned := m.directory.GetOwner(service, int(shard))
+	return !isOwned
+}
+
+// isRoutedWithoutOwner reports whether c goes to the peer of s by Options.Instance, because its shard has no owner.
+func (m *Machine) isRoutedWithoutOwner(c *call, s *session) bool {
+	return c.GetOptions().Instance == s.peer.name && m.isUnassignedShard(c.Method.Service, c.Shard)
+}
+
+// getSentShard omits the shard of c for a callee that does not know wire.CallTerms.AllowsUnassignedShard.
+func (m *Machine) getSentShard(c *call, s *session) wire.Shard {
+	if s.hello.MaxVersion < wire.DecisionVersion && m.isRoutedWithoutOwner(c, s) {
+		return wire.NoShard
+	}
+	return c.Shard
+}
+
+// getReceivedShard returns the shard that this instance must own to run message, or wire.NoShard.
+func (m *Machine) getReceivedShard(message *wire.Call) wire.Shard {
+	if message.Terms != nil && message.Terms.AllowsUnassignedShard && m.isUnassignedShard(m.self.Service, message.Shard) {
+		return wire.NoShard
+	}
+	return message.Shard
 }
 
 func (r route) getBacklogKey() int64 {

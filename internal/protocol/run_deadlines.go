@@ -18,10 +18,12 @@ var errRunExpired = base.Errorf(base.CodeDeadlineExceeded, "the deadline of the 
 // buildCallTerms returns wire.Call.Terms for sending c on s. It renews the sample of the peer's clock for later calls.
 func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
 	options, isAwaited := c.GetOptions(), c.awaitedSequence == c.Sequence
-	if options.Deadline == 0 && !options.IsCompensation && !isAwaited && options.Origin.IsZero() || s.hello.MaxVersion < wire.CallTermsVersion {
+	allowsUnassignedShard := s.hello.MaxVersion >= wire.DecisionVersion && m.isRoutedWithoutOwner(c, s)
+	hasTerms := options.Deadline != 0 || options.IsCompensation || isAwaited || !options.Origin.IsZero() || allowsUnassignedShard
+	if !hasTerms || s.hello.MaxVersion < wire.CallTermsVersion {
 		return nil
 	}
-	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited, Origin: options.Origin}
+	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited, Origin: options.Origin, AllowsUnassignedShard: allowsUnassignedShard}
 	if !options.Origin.IsZero() && s.hello.MaxVersion >= wire.DecisionVersion {
 		terms.Redrives = options.Redrives
 	}

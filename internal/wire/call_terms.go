@@ -29,6 +29,8 @@ type CallTerms struct {
 	Origin base.CallID
 	// Redrives, from DecisionVersion on, is the latest failed call of Origin, or zero.
 	Redrives base.CallID
+	// AllowsUnassignedShard, from DecisionVersion on, makes a callee ignore Call.Shard if its directory assigns that shard to no instance.
+	AllowsUnassignedShard bool
 }
 
 func (m *Call) getKind() messageKind {
@@ -43,7 +45,7 @@ func (t *CallTerms) codeFields(c *binenc.Coder) {
 		binenc.Int(c, &t.Timeout)
 		c.Bool(&t.IsCompensation)
 		hasOrigin, hasExpiry, hasRedrives := !t.Origin.IsZero(), t.ExpiresBy != 0, !t.Redrives.IsZero()
-		if c.Flags(&t.IsAwaited, &hasOrigin, &hasExpiry, &hasRedrives); hasOrigin {
+		if c.Flags(&t.IsAwaited, &hasOrigin, &hasExpiry, &hasRedrives, &t.AllowsUnassignedShard); hasOrigin {
 			c.CallID(&t.Origin)
 		}
 		if hasExpiry {
