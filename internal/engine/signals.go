@@ -135,11 +135,12 @@ func (r *Run) repeatSignals(ctx context.Context, saved *replay.SavedStep) error 
 	})
 }
 
-// NoteSender reports that the attempt of ctx, if any, sends a signal or a cancel through a node. The call may be another instance's.
-func NoteSender(ctx context.Context) {
+// NoteSender reports that the attempt of ctx, if any, sends a signal, or a cancel unless isSignal is set, through a node. The call
+// may be another instance's.
+func NoteSender(ctx context.Context, isSignal bool) {
 	if run, ok := ctx.Value(runContextKey{}).(*Run); ok {
 		e, method := run.engine, run.record.Method
-		e.post(notice(func() { e.machine.NoteSender(method) }))
+		e.post(notice(func() { e.machine.NoteSender(method, isSignal) }))
 	}
 }
 

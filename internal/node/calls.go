@@ -64,7 +64,7 @@ func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error
 	n.mutex.Lock()
 	token := max(n.random.Uint64(), record.NoCancelToken+1)
 	n.mutex.Unlock()
-	engine.NoteSender(ctx)
+	engine.NoteSender(ctx, false)
 	answer, err := n.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
 	return answer.cancelID, err
 }

@@ -135,7 +135,7 @@ func (m *Machine) noteShardHook(c *call, origin base.MethodName) {
 	if c.GetShardEntry().Call != 0 && !m.handoff.listed.Contains(int(c.OriginShard.Shard)) {
 		kind := handoff.CallWithHook
 		if c.Method.IsTimer() {
-			kind = handoff.Receiver
+			kind = handoff.Timer
 		}
 		m.handoff.senders.NoteRecord(origin, kind, m.lastID)
 	}
@@ -144,12 +144,14 @@ func (m *Machine) noteShardHook(c *call, origin base.MethodName) {
 // noteShardSender precedes the signals and cancels of draft.
 func (m *Machine) noteShardSender(draft *Draft) {
 	if len(draft.signals) > 0 || len(draft.cancels) > 0 {
-		m.NoteSender(draft.Origin.Method)
+		m.NoteSender(draft.Origin.Method, len(draft.signals) > 0)
 	}
 }
 
-// NoteSender reports that a function of method sends a signal or a cancel.
-func (m *Machine) NoteSender(method base.MethodName) { m.handoff.senders.NoteSender(method) }
+// NoteSender reports that a function of method sends a signal if isSignal is set, and otherwise a cancel.
+func (m *Machine) NoteSender(method base.MethodName, isSignal bool) {
+	m.handoff.senders.NoteSender(method, isSignal)
+}
 
 // findShardHolder returns the instance whose release of shard is awaited, or "" if this instance knows none.
 func (m *Machine) findShardHolder(shard int, caller string) string {

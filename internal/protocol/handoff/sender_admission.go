@@ -12,8 +12,8 @@ import (
 //
 //  1. A method that has left neither a hook nor a waiting record is admitted.
 //  2. A method that has left only calls with hooks, or has sent a signal or a cancel, is admitted while a record up to senderBound is
-//     open. That bound covers the records that rules 1 and 3 have admitted, and does not grow through this rule. A Receiver that it
-//     admits needs its own sender, so the other methods of this rule are admitted up to extendedBound, which also covers those records.
+//     open. That bound covers the records that rules 1 and 3 have admitted, and does not grow through this rule. A Timer or Receiver
+//     that it admits needs its own sender, so the methods of a lower senderRank are admitted up to a bound that also covers those records.
 //  3. Every method is admitted during a generation. One begins when the oldest record has been the same for the stall timeout, and ends
 //     when the records that were open at its beginning have closed. Each doubles the timeout.
 //
@@ -21,10 +21,12 @@ import (
 // lasts until the receiver has closed. Only a sender outside rules 1 and 2 waits for that.
 //
 // The release ends under any traffic whose records close within some duration D without rule 3. A generation then lasts at most D, and
-// none begins once the timeout exceeds D. Each method raises senderBound at most three times, so rule 2 ends 2*D after the last
-// increase. Rule 1 adds no waiting record, so it ends with the last wait, and the remaining records close.
+// none begins once the timeout exceeds D. Each method raises senderBound at most four times, and the highest rank of rule 2 ends D after
+// the last increase. Each lower rank ends D after the one above. Rule 1 adds no waiting record, so it ends with the last wait, and the
+// remaining records close.
 //
 // No rule ends a release while each new run needs a later call of its own method, since the two are indistinguishable before they run.
+// The same holds for two methods of one rank above plainRank.
 //
 // The state is volatile and needs no undo, since only a shard that is still owned accepts a call. The zero value admits nothing.
 type SenderAdmission struct {
@@ -37,9 +39,8 @@ type SenderAdmission struct {
 	// senderBound is the id bound of rule 2. generationBound is that of rule 3, or 0 between generations.
 	senderBound, generationBound base.RecordID
 	generationCount              int
-	// extendedBound follows the latest id while rule 2 admits a Receiver, which requires hasReceivingSender.
-	extendedBound      base.RecordID
-	hasReceivingSender bool
+	// extendedBounds has the bound of each rank, which follows the latest id while rule 2 admits a method of a higher rank.
+	extendedBounds [rankCount]base.RecordID
 }
 
 // RecordKind classifies a record that delays a release.
@@ -50,14 +51,40 @@ const (
 	CallWithHook RecordKind = iota + 1
 	// Parent is a run that waits only for calls.
 	Parent
-	// Receiver is a run that waits for a signal, or a timer.
+	// Timer is a timer, which may wait for a cancel, but also ends without one.
+	Timer
+	// Receiver is a run that waits for a signal.
 	Receiver
+)
+
+// senderRank orders the methods of rule 2. The records of one rank are more likely to wait for a lower rank than the reverse.
+type senderRank uint8
+
+const (
+	plainRank senderRank = iota
+	timerRank
+	signallingReceiverRank
+	cancellingReceiverRank
+	rankCount
 )
 
 type methodHistory struct {
 	// highestKind is the highest kind of the records that the method has left, or 0.
 	highestKind RecordKind
-	isSender    bool
+	// isSender says that the method has sent a signal or a cancel, and hasSentSignal that it has sent a signal.
+	isSender, hasSentSignal bool
+}
+
+func (h methodHistory) getRank() senderRank {
+	switch {
+	case h.highestKind < Timer:
+		return plainRank
+	case h.highestKind == Timer:
+		return timerRank
+	case h.hasSentSignal:
+		return signallingReceiverRank
+	}
+	return cancellingReceiverRank
 }
 
 // IsAdmitted reports whether a new call of method may run in a shard that the instance is releasing.
@@ -66,12 +93,13 @@ func (a *SenderAdmission) IsAdmitted(method base.MethodName) bool {
 		return false
 	}
 	history := a.methods[method]
+	return history.highestKind == 0 || a.isAdmittedSender(history) || a.generationBound != 0
+}
+
+// isAdmittedSender applies rule 2.
+func (a *SenderAdmission) isAdmittedSender(history methodHistory) bool {
 	isLikelySender := history.highestKind == CallWithHook || history.isSender
-	bound := a.senderBound
-	if history.highestKind != Receiver {
-		bound = max(bound, a.extendedBound)
-	}
-	return history.highestKind == 0 || isLikelySender && a.oldestID <= bound || a.generationBound != 0
+	return isLikelySender && a.oldestID <= max(a.senderBound, a.extendedBounds[history.getRank()])
 }
 
 // NoteWait reports that the current scan has found a waiting record.
@@ -88,9 +116,11 @@ func (a *SenderAdmission) NoteRecord(method base.MethodName, kind RecordKind, la
 	}
 }
 
-// NoteSender reports that method has sent a signal or a cancel.
-func (a *SenderAdmission) NoteSender(method base.MethodName) {
-	a.setHistory(method, methodHistory{highestKind: a.methods[method].highestKind, isSender: true})
+// NoteSender reports that method has sent a signal if isSignal is set, and otherwise a cancel.
+func (a *SenderAdmission) NoteSender(method base.MethodName, isSignal bool) {
+	history := a.methods[method]
+	history.isSender, history.hasSentSignal = true, history.hasSentSignal || isSignal
+	a.setHistory(method, history)
 }
 
 func (a *SenderAdmission) setHistory(method base.MethodName, history methodHistory) {
@@ -98,7 +128,6 @@ func (a *SenderAdmission) setHistory(method base.MethodName, history methodHisto
 		a.methods = map[base.MethodName]methodHistory{}
 	}
 	a.methods[method] = history
-	a.hasReceivingSender = a.hasReceivingSender || history.isSender && history.highestKind == Receiver
 }
 
 // Advance begins and ends generations. oldestID is the lowest id of an open record, and lastID the id of the instance's latest record.
@@ -106,8 +135,14 @@ func (a *SenderAdmission) Advance(oldestID, lastID base.RecordID, now, firstTime
 	if a.oldestID == 0 || a.generationBound != 0 {
 		a.senderBound = lastID
 	}
-	if a.hasReceivingSender && a.oldestID <= a.senderBound {
-		a.extendedBound = lastID
+	highestRank := plainRank
+	for _, history := range a.methods {
+		if a.isAdmittedSender(history) {
+			highestRank = max(highestRank, history.getRank())
+		}
+	}
+	for rank := range highestRank {
+		a.extendedBounds[rank] = lastID
 	}
 	if oldestID != a.oldestID {
 		a.oldestID, a.changedAt = oldestID, now

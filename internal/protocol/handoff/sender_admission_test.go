@@ -82,12 +82,12 @@ func (m *releaseModel) closeDueRecords() {
 				continue
 			}
 			if !sender.isSignalHidden {
-				m.admission.NoteSender(base.MethodName{Name: sender.name})
+				m.admission.NoteSender(base.MethodName{Name: sender.name}, record.method.kind == Receiver)
 			}
 			m.maxSenderDelay = max(m.maxSenderDelay, (m.now - record.dueAt).Truncate(time.Second))
 		}
 		if record.method.cancelsTimer {
-			m.admission.NoteSender(base.MethodName{Name: record.method.name})
+			m.admission.NoteSender(base.MethodName{Name: record.method.name}, false)
 		}
 		m.records = slices.DeleteFunc(m.records, func(other recordModel) bool { return other.id == record.id })
 	}
@@ -123,6 +123,11 @@ func TestSenderAdmissionServesSendersAndEndsRelease(t *testing.T) {
 		"sender that waits":           {booking: newBooking(longWait, newApproval(Receiver, false)), otherMethods: []*methodModel{quote}},
 		"timer and sender with hook":  {booking: newTimedBooking(newApproval(CallWithHook, false))},
 		"timer and sender with child": {booking: newTimedBooking(newApproval(Parent, false))},
+		"timer and sender with timer": {booking: newTimedBooking(newApproval(Timer, false))},
+		"timer and sender that waits": {booking: newTimedBooking(newApproval(Receiver, false))},
+		"timer that a call cancels": {
+			booking: &methodModel{name: "book", kind: Timer, duration: 5 * time.Second, sender: newApproval(CallWithHook, false), cancelsTimer: true},
+		},
 		"indirect sender that waits": {
 			booking: newBooking(5*time.Second, newApproval(Receiver, true)), isStopped: true, maxSenderDelay: 2 * firstStallTimeout,
 		},
