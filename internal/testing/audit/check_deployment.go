@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -58,21 +59,49 @@ func (k *checker) listPredecessors(successor string, start, end time.Time) (inst
 	return instances
 }
 
-// mayPrecedeRelease reports whether attempt can be a call that an open run waited for, after the successor of r had been told to
-// give the shard back. A run of the shard must have been open there since then, and its next owner must not have started one.
+// maxReleaseDelay bounds the time that an instance needs to notice that its last waiting record has closed: two handoff steps.
+const maxReleaseDelay = 2 * time.Second
+
+// mayPrecedeRelease reports whether the successor of r can have owned the shard of c at attempt, after it had been told to give that back.
+// The next owner must not have started a call of the shard until c has ended. The release must also have been delayed from the start, and
+// c must have had a reason to be accepted: a run waited for it, or a record was waiting to which it might have sent a signal or a cancel.
 func (k *checker) mayPrecedeRelease(c *call, attempt event, r *removal) bool {
-	if r.successor != attempt.Instance || attempt.Time.Before(r.addedAt) || c.Parent == "" && c.OrderingKey == "" {
+	if r.successor != attempt.Instance || attempt.Time.Before(r.addedAt) || cmp.Or(k.routingOwners[c.RoutingKey], r.instance) != r.instance {
 		return false
 	}
-	end, hasOpenRun := c.getLastExecutionTime(attempt.Instance), false
+	end := c.getLastExecutionTime(attempt.Instance)
+	isAtNextOwner := func(e event) bool { return e.Instance == r.instance && e.Time.After(r.addedAt) && e.Time.Before(end) }
 	for _, other := range k.callsByShard[getShard(c.RoutingKey)] {
-		isAtNextOwner := func(e event) bool { return e.Instance == r.instance && e.Time.After(r.addedAt) && e.Time.Before(end) }
 		if other.countEvents(attemptStarted, isAtNextOwner) > 0 {
 			return false
 		}
-		hasOpenRun = hasOpenRun || other.plannedAt.Before(r.addedAt) && other.getLastExecutionTime(r.successor).After(r.addedAt) && other != c
 	}
-	return hasOpenRun && k.isAwaitedByKeyedRun(c, attempt)
+	wasDelayed, hasWaitingRecord := false, false
+	for _, other := range k.calls {
+		if other.Token == c.Token || other.plannedAt.After(attempt.Time) {
+			continue
+		}
+		closedAt, isWaiting := k.getShardRecordEnd(other, r)
+		wasDelayed = wasDelayed || other.plannedAt.Before(r.addedAt) && closedAt.After(r.addedAt)
+		hasWaitingRecord = hasWaitingRecord || isWaiting && closedAt.After(r.addedAt) && c.plannedAt.Sub(closedAt) < maxReleaseDelay
+	}
+	mayBeAwaited := c.Parent != "" || c.OrderingKey != ""
+	return wasDelayed && (hasWaitingRecord || mayBeAwaited && k.isAwaitedByKeyedRun(c, attempt))
+}
+
+// getShardRecordEnd returns until when c kept a shard of r at its successor, or the zero time. It can do so as a run, or as the child of
+// one, until its hooks have run. isWaiting is false for the run of a short handler.
+func (k *checker) getShardRecordEnd(c *call, r *removal) (closedAt time.Time, isWaiting bool) {
+	if k.routingOwners[c.RoutingKey] == r.instance {
+		closedAt = c.getLastExecutionTime(r.successor)
+		isWaiting = c.Kind != shortCall
+	}
+	if parent := k.callsByToken[c.Parent]; parent != nil && k.routingOwners[parent.RoutingKey] == r.instance {
+		if hookTime := c.getLastEventTime(r.successor, resultRow, compensationRow); hookTime.After(closedAt) {
+			return hookTime, true
+		}
+	}
+	return closedAt, isWaiting
 }
 
 // isAwaitedByKeyedRun reports whether a run with a routing key on the instance of attempt can have waited for c until attempt.
@@ -84,10 +113,16 @@ func (k *checker) isAwaitedByKeyedRun(c *call, attempt event) bool {
 	})
 }
 
-func (c *call) getLastExecutionTime(instance string) (last time.Time) {
-	for _, e := range slices.Concat(c.events[attemptStarted], c.events[effectRow], c.events[abortRow]) {
-		if e.Instance == instance && e.Time.After(last) {
-			last = e.Time
+func (c *call) getLastExecutionTime(instance string) time.Time {
+	return c.getLastEventTime(instance, attemptStarted, effectRow, abortRow)
+}
+
+func (c *call) getLastEventTime(instance string, kinds ...eventKind) (last time.Time) {
+	for _, kind := range kinds {
+		for _, e := range c.events[kind] {
+			if e.Instance == instance && e.Time.After(last) {
+				last = e.Time
+			}
 		}
 	}
 	return last

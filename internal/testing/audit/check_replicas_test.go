@@ -77,10 +77,19 @@ func listReleaseCases() []violationCase {
 	}
 	child, attempt, keyed := planCall("b/0", "b"), event{Kind: attemptStarted, Token: "b/0"}, plan{RoutingKey: "k"}
 	atOwner := event{Kind: attemptStarted, Token: "d", Instance: "owner"}
+	afterRelease := func(e event) event {
+		e.Time = recordEnd.Add(maxReleaseDelay)
+		return e
+	}
+	detachedAttempt := event{Kind: attemptStarted, Token: "b/detached"}
+	sender, senderAttempt, end := planCall("s", "a"), event{Kind: attemptStarted, Token: "s"}, event{Kind: effectRow, Token: "b"}
 	return []violationCase{
-		{routingKeyHolds, keyed, buildEvents(true, planCall("b/detached", "b"), event{Kind: attemptStarted, Token: "b/detached"})},
+		// The old owner accepts "s" while "b" waits. It then overlaps with the new owner, follows it, or outlasts the release.
+		{routingKeyHolds, keyed, buildEvents(false, sender, senderAttempt, end, planCall("d", "a"), atOwner, event{Kind: effectRow, Token: "s"})},
+		{routingKeyHolds, keyed, buildEvents(true, sender, planCall("d", "a"), atOwner, senderAttempt)},
+		{routingKeyHolds, keyed, buildEvents(true, afterRelease(planCall("b/detached", "b")), afterRelease(detachedAttempt))},
 		{routingKeyHolds, keyed, buildEvents(false, child, attempt)},
-		{routingKeyHolds, keyed, buildEvents(true, planCall("b/0", ""), event{Kind: callRow, Token: "b/0"}, attempt)},
+		{routingKeyHolds, keyed, buildEvents(true, afterRelease(planCall("b/0", "")), event{Kind: callRow, Token: "b/0"}, afterRelease(attempt))},
 		{routingKeyHolds, keyed, buildEvents(true, child, attempt, planCall("d", "a"), atOwner, event{Kind: effectRow, Token: "b/0"})},
 	}
 }
