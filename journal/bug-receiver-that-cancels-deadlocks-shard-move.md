@@ -6,5 +6,5 @@
 - **Fix:** A second bound, `extendedBound`, covers those runs. It admits the likely senders that have neither waited for a signal nor set a timer.
 - **Rejected, by analysis:** Admitting them while any receiver is open does not end if their own children or hooks create receivers.
 - **Cost:** Such a move can last one more lifetime of a record.
-- **Limit:** By analysis, the cycle remains if both methods send, and both wait for signals or set timers. It then resembles [senders of the same method](bug-steady-same-method-senders-starve-shard-move.md), with the same workaround.
+- **Limit:** The cycle remained if both methods send, and both wait for signals or set timers. [Ranks](bug-two-receiving-senders-stall-shard-move.md) have since replaced the second bound.
 - **Tests:** Two mixes of `TestSenderAdmissionServesSendersAndEndsRelease`, which failed without the fix, and `testdata/bugs/handoff/receiver-that-cancels-deadlocks-shard-move`.

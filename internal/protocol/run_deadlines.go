@@ -23,7 +23,9 @@ func (m *Machine) buildCallTerms(c *call, s *session) *wire.CallTerms {
 	if !hasTerms || s.hello.MaxVersion < wire.CallTermsVersion {
 		return nil
 	}
-	terms := &wire.CallTerms{IsCompensation: options.IsCompensation, IsAwaited: isAwaited, Origin: options.Origin, AllowsUnassignedShard: allowsUnassignedShard}
+	terms := &wire.CallTerms{
+		IsCompensation: options.IsCompensation, IsAwaited: isAwaited, Origin: options.Origin, AllowsUnassignedShard: allowsUnassignedShard,
+	}
 	if !options.Origin.IsZero() && s.hello.MaxVersion >= wire.DecisionVersion {
 		terms.Redrives = options.Redrives
 	}

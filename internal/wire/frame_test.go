@@ -113,7 +113,10 @@ func TestRoundTrip(t *testing.T) {
 		&Call{Sequence: 1, Shard: NoShard, Method: base.MethodName{Service: "a", Name: "b"}},
 		&Call{Sequence: 2, Method: base.MethodName{Service: "a", Name: "c"}},
 	}}
-	for _, expected := range []Frame{newSampleFrame(), {}, differentMethods} {
+	unassignedShard := Frame{Messages: []Message{
+		&Call{Sequence: 1, Method: base.MethodName{Service: "a", Name: "b"}, Terms: &CallTerms{AllowsUnassignedShard: true}},
+	}}
+	for _, expected := range []Frame{newSampleFrame(), {}, differentMethods, unassignedShard} {
 		decoded, err := DecodeFrame(AppendFrame(nil, expected))
 		require.NoError(t, err)
 		require.Equal(t, expected, decoded)
