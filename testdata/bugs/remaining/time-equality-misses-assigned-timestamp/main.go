@@ -1,0 +1,43 @@
+//go:build ignore
+
+// Command program prints the number of rows whose created_at equals the value that it has scanned from the only row.
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+)
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func main() {
+	ctx, isControl := context.Background(), os.Getenv("CONTROL") == "1"
+	directory, err := callkernel.LoadDirectory("directory.yaml")
+	exitOnError(err)
+	k, err := callkernel.Open(ctx, callkernel.Config{Instance: "payments-1", Path: "payments-1.db", Directory: directory, Insecure: true})
+	exitOnError(err)
+	exitOnError(k.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := tx.ExecContext(ctx, "CREATE TABLE orders (created_at DATETIME); INSERT INTO orders VALUES (CURRENT_TIMESTAMP)")
+		return err
+	}))
+	exitOnError(k.Start(ctx))
+	operand, rowCount := "?", 0
+	if isControl {
+		operand = "datetime(?)"
+	}
+	exitOnError(k.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		var createdAt time.Time
+		exitOnError(tx.QueryRowContext(ctx, "SELECT created_at FROM orders").Scan(&createdAt))
+		return tx.QueryRowContext(ctx, "SELECT count(*) FROM orders WHERE created_at = "+operand, createdAt).Scan(&rowCount)
+	}))
+	fmt.Println(rowCount, "rows")
+}
