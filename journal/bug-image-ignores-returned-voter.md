@@ -10,6 +10,6 @@
 
 **Rejected.** Noting the return when the process sees it: the image can start after the node was declared dead.
 
-**Cost.** A sole voter without a restart proof needs `callkernel force` if two nodes that were leaving when it stopped were declared dead while it was down.
+**Cost.** A sole voter without a restart proof needed `callkernel force` if two nodes that were leaving when it stopped were declared dead while it was down, until [a later fix](bug-scale-down-blocks-rebooted-single-copy.md).
 
 **Test.** `TestImageOfSoleVoterWaitsForVoterThatHadLeftInItsRecord`, which fails without the fix.

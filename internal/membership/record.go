@@ -21,6 +21,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // maxDeadNodes bounds the entries of dead nodes. An entry that is dropped and returns from a stale record dies again.
@@ -58,6 +59,9 @@ type Node struct {
 	// Version exceeds that of every entry that its writer knew.
 	Version uint64 `json:"version"`
 	State   State  `json:"state"`
+	// DepartureVersion is the Version at which a leaving or dead node ceased to be active or joining, or 0 if that is unknown.
+	// It needs DatabaseFormat 7.
+	DepartureVersion uint64 `json:"departure_version,omitempty"`
 	// IsSuspect asks the node to write its entry again, which shows that some node still reaches it.
 	IsSuspect bool `json:"is_suspect,omitempty"`
 	// IsRestarting says that the node has announced its return, so its absence from DNS is no removal.
@@ -71,6 +75,9 @@ type Node struct {
 	// ReplicaCount is the count that the node asks for, or 0 if another node has written the entry for it.
 	ReplicaCount int `json:"replica_count,omitempty"`
 }
+
+// HasDeparted reports whether the node is leaving or dead.
+func (n Node) HasDeparted() bool { return n.State == Leaving || n.State == Dead }
 
 // Record is an immutable value: its methods never change a slice in place.
 type Record struct {
@@ -170,6 +177,14 @@ func (r Record) WithNode(node Node) Record {
 	for _, known := range r.Nodes {
 		node.Version = max(node.Version, known.Version+1)
 	}
+	switch previous, _ := r.FindNode(node.Name); {
+	case !node.HasDeparted() || r.DatabaseFormat < record.DecisionFormat:
+		node.DepartureVersion = 0
+	case previous.HasDeparted():
+		node.DepartureVersion = previous.DepartureVersion
+	default:
+		node.DepartureVersion = node.Version
+	}
 	return r.Merge(Record{Nodes: []Node{node}})
 }
 
@@ -202,7 +217,8 @@ func compareEntries(a, b Node) int {
 	}
 	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(b.State, a.State), rank(b.IsSuspect)-rank(a.IsSuspect),
 		rank(a.IsRestarting)-rank(b.IsRestarting), cmp.Compare(a.ReplicaCount, b.ReplicaCount), cmp.Compare(a.Host, b.Host),
-		cmp.Compare(a.Zone, b.Zone), slices.Compare(a.Addresses, b.Addresses), rank(a.IsPinned)-rank(b.IsPinned))
+		cmp.Compare(a.Zone, b.Zone), slices.Compare(a.Addresses, b.Addresses), rank(a.IsPinned)-rank(b.IsPinned),
+		cmp.Compare(a.DepartureVersion, b.DepartureVersion))
 }
 
 func dropOldestDeadNodes(nodes []Node) []Node {

@@ -15,6 +15,7 @@ import (
 
 func drawRecord(random *rand.Rand) (record Record) {
 	record.Deployment, record.Formation = 7*uint64(random.IntN(2)), Formation(random.IntN(3))
+	record.DatabaseFormat = 6 + random.IntN(2)
 	for range random.IntN(8) {
 		name := fmt.Sprint("node-", random.IntN(4))
 		record = record.Merge(Record{Instances: []string{name}}).WithNode(Node{
@@ -46,6 +47,18 @@ func TestReplicaCountFallsOnlyWhenEveryLiveNodeAgrees(t *testing.T) {
 	record = record.WithNode(Node{Name: "a", State: Active, ReplicaCount: 1}).WithNode(Node{Name: "b", State: Dead, ReplicaCount: 3})
 	require.Equal(t, 3, record.GetReplicaCount())
 	require.Equal(t, 1, record.WithNode(Node{Name: "c", State: Active, ReplicaCount: 1}).GetReplicaCount())
+}
+
+func TestDepartureVersionLastsUntilNodeReturns(t *testing.T) {
+	for format, expected := range map[int][]uint64{6: {0, 0, 0, 0, 0}, 7: {0, 2, 2, 0, 5}} {
+		record := Record{DatabaseFormat: format}
+		for index, state := range []State{Active, Leaving, Dead, Active, Dead} {
+			node, _ := record.FindNode("a")
+			node.Name, node.State = "a", state
+			record = record.WithNode(node)
+			require.Equal(t, expected[index], record.Nodes[0].DepartureVersion, "format %d, entry %d", format, index)
+		}
+	}
 }
 
 func TestRecordKeepsOnlyTheLatestDeadNodes(t *testing.T) {

@@ -10,10 +10,6 @@ import (
 // The disk of a sole voter without a restart proof can be an image from before its group grew, onto any nodes. The nodes that it
 // reaches in a partition declare the others dead and get their placement, so neither the placement nor the present record says whom to ask.
 
-func hasDeparted(node membership.Node) bool {
-	return node.State == membership.Dead || node.State == membership.Leaving
-}
-
 // updateBaseRecord follows the record for as long as no sole voter waits, and no pair that may have grown.
 func (n *Node) updateBaseRecord() {
 	for _, status := range n.statuses {
@@ -24,10 +20,11 @@ func (n *Node) updateBaseRecord() {
 	n.record.base, n.record.baseDigest = n.record.Record, n.record.digest
 }
 
-// hasDepartedSinceBase includes a node that had departed before, if its entry has changed: it may have returned and voted in between.
+// hasDepartedSinceBase includes a node that had departed before, unless its entry shows that it has not returned in between.
 func (n *Node) hasDepartedSinceBase(node membership.Node) bool {
 	before, _ := n.record.base.FindNode(node.Name)
-	return hasDeparted(node) && (!hasDeparted(before) || node.Version != before.Version)
+	isSameDeparture := node.Version == before.Version || node.DepartureVersion != 0 && node.DepartureVersion == before.DepartureVersion
+	return node.HasDeparted() && (!before.HasDeparted() || !isSameDeparture)
 }
 
 // awaitsDepartedNode reports whether the next process, if it loaded the present record, would ask too few nodes.
@@ -45,7 +42,7 @@ func (n *Node) listPossibleVoters(instance string) (names []string, requiredCoun
 	for _, node := range n.record.Nodes {
 		isPossible := n.isListed(node) && (service.Instances > 0 || slices.Contains(order, node.Name))
 		if service.DNS != "" {
-			isPossible = !hasDeparted(node) || n.hasDepartedSinceBase(node)
+			isPossible = !node.HasDeparted() || n.hasDepartedSinceBase(node)
 		}
 		if isPossible && node.Name != n.options.Self.Name {
 			names = append(names, node.Name)

@@ -116,3 +116,22 @@ func TestImageOfSoleVoterWaitsForVoterThatHadLeftInItsRecord(t *testing.T) {
 		return checkProblem(restored, "could be outdated", voters[0].Name)
 	}))
 }
+
+func TestSoleVoterDoesNotWaitForNodesThatWereLeavingInItsRecord(t *testing.T) {
+	trucks := callkernel.Service{Name: "trucks", Instances: 1, Keyed: true, DNS: "trucks:7000", Replicas: 1}
+	assert.Empty(t, runOperatorScript(1, trucks, 5, func(o *orchestrator) error {
+		o.monitor.isExempt = func() bool { return true }
+		voter := o.setReplicaCount(1)[0]
+		removed := slices.DeleteFunc(slices.Clone(o.listNodes()), func(m *machine) bool { return m == voter })[:2]
+		o.unpublishNodes(removed...)
+		for _, m := range removed {
+			assert.NoError(t, o.stopNode(m))
+		}
+		o.Sleep(time.Second)
+		killNode(voter)
+		voter.Disk.LosePower()
+		o.Sleep(40 * time.Second) // The other nodes declare the removed ones dead.
+		voter.Start()
+		return o.monitor.waitForProbes(time.Minute)
+	}))
+}
