@@ -49,6 +49,29 @@ func TestRecoverLeavesIntactDatabaseUnchanged(t *testing.T) {
 	require.Equal(t, callkernel.StatePending, caller.GetStatus(id).State)
 }
 
+func TestRecoveryReportsRemovedPeerWhoseDrainWasUndoneAfterTheBackup(t *testing.T) {
+	ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+	booking, removed := nodes[0], nodes[2]
+	startNode(booking)
+	startNode(nodes[1], handleCharge)
+	startNode(removed, handleCharge)
+	key := findRoutingKey(1023)
+	completeCall(t, booking, charge, 1, key)
+	require.NoError(t, removed.Kernel.Drain(ctx))
+	restore := backUpDatabase(t, booking)
+	require.NoError(t, removed.Kernel.CancelDrain(ctx))
+	completeCall(t, booking, charge, 2, key)
+	require.NoError(t, removed.Kernel.Drain(ctx))
+	removeFromDirectory(t, removed)
+	completeCall(t, booking, charge, 3, key)
+	removed.Stop()
+	restore()
+
+	report := recoverNode(t, booking)
+	require.Len(t, report.Unaccounted, 1)
+	require.Equal(t, "payments-2", report.Unaccounted[0].Peer)
+}
+
 func TestRecoveredCalleeReportsLostEffectsAndResumesNoRun(t *testing.T) {
 	ctx, caller, callee := startPair(t, handleRefund, handleLong(charge, sleepForHours))
 	completeCall(t, caller, refund, 1)

@@ -130,6 +130,37 @@ func TestNameOfRemovedInstanceCanBeUsedAgain(t *testing.T) {
 	}
 }
 
+func TestPeerThatMissedTheDrainAcceptsTheSuccessor(t *testing.T) {
+	ctx, nodes := newCluster(t, "booking-1", "booking-2", "payments-1", "payments-2")
+	booking, absent, replaced := nodes[0], nodes[1], nodes[3]
+	startNode(booking)
+	startNode(absent)
+	startNode(nodes[2], handleCharge)
+	startNode(replaced, handleCharge)
+	key := findRoutingKey(1023)
+	completeCall(t, booking, charge, 1, key)
+	completeCall(t, absent, charge, 2, key)
+	require.NoError(t, absent.Kernel.Drain(ctx))
+	listAbsentAgain := removeFromDirectory(t, absent)
+	absent.Stop()
+
+	require.NoError(t, replaced.Kernel.Drain(ctx))
+	listReplacedAgain := removeFromDirectory(t, replaced)
+	completeCall(t, booking, charge, 3, key)
+	replaced.Stop()
+	replaced.Config.Path += ".new"
+	listReplacedAgain()
+	replaced.Start()
+	completeCall(t, booking, charge, 4, key)
+	replaced.Restart()
+
+	listAbsentAgain()
+	absent.Start()
+	require.NoError(t, absent.Kernel.CancelDrain(ctx))
+	completeCall(t, absent, charge, 5, key)
+	require.Equal(t, []int{4, 5}, listEffects(t, replaced, "charge"))
+}
+
 func TestRestartDoesNotEndDrainOfListedInstance(t *testing.T) {
 	ctx, booking, payments := startPair(t, handleCharge)
 	completeCall(t, booking, charge, 1)

@@ -220,7 +220,7 @@ func (m *Machine) sendHello(s *session) {
 		Messages: []wire.Message{&wire.Hello{
 			MinVersion: wire.MinVersion, MaxVersion: wire.MaxVersion,
 			From: m.self.Name, To: s.peer.name,
-			Incarnation: m.meta.Incarnation, Predecessors: m.meta.Predecessors,
+			Incarnation: m.meta.Incarnation, Predecessors: m.listPresentedPredecessors(s.hello),
 			SeenIncarnation: seen.Incarnation, SeenPosition: seen.Position, SeenDrain: m.getPresentedDrain(s.peer),
 			Retired:        s.peer.listRetiredIncarnations(),
 			Ready:          s.hello != nil && m.isReady(),

@@ -79,7 +79,7 @@ func (m *Machine) listUnaccountedPeriods() []base.UnaccountedPeriod {
 		period := base.UnaccountedPeriod{Peer: p.name, From: m.recovery.lastRecordAt.Time(), Until: m.now.Wall.Time()}
 		switch scan, live := m.recovery.scans[p.name], p.getLiveChannel(); {
 		case scan == nil:
-			if p.name != m.self.Name && live != nil && live.Drain == wire.NotDrained {
+			if p.name != m.self.Name && live != nil && live.Drain != wire.DrainedAndRemoved { // The lost commits may have seen a drain undone.
 				period.Reason = "it is not in the directory"
 			}
 		case !scan.isListed.Get(): // UnreachablePeers has it.

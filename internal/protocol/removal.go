@@ -11,7 +11,8 @@ import (
 
 // A peer stores the end of an instance's drain in their channel, so that the name can be used again:
 //
-//   - A new database of that name is accepted as the successor, since the old one left nothing open.
+//   - A new database of that name is accepted as the successor, since the old one left nothing open. It stores the removal for
+//     peers that have missed the drain, because they were removed earlier or restored from a backup.
 //   - The old database is told when it has been removed from the directory and listed again, which ends its drain. Only a
 //     node that had the directory without it can tell: another node's directory may still be the earlier one.
 
@@ -34,6 +35,24 @@ func (m *Machine) storeRemoval(ch *channel) {
 		ch.RemovedOnNode = m.node
 		m.forceCommit()
 	}
+}
+
+// storeRemovedIncarnation records the database that hello reports as drained and removed, if any.
+func (m *Machine) storeRemovedIncarnation(hello *wire.Hello) {
+	isRemoved := hello.SeenDrain == wire.DrainedAndRemoved && hello.SeenIncarnation != m.meta.Incarnation
+	if isRemoved && !m.fencing.PrecedesRemoval(hello) && m.hasFormat(record.DecisionFormat) {
+		removed := record.RemovedIncarnation{Incarnation: hello.SeenIncarnation, LastCommit: hello.SeenPosition.Commit}
+		m.editMeta().RemovedIncarnations = append(slices.Clip(m.meta.RemovedIncarnations), removed)
+	}
+}
+
+// listPresentedPredecessors returns Hello.Predecessors for a peer whose latest Hello is hello, or nil before its first.
+// To a peer that has missed its drain, a removed incarnation is lost like any other predecessor.
+func (m *Machine) listPresentedPredecessors(hello *wire.Hello) []base.Incarnation {
+	if hello == nil || hello.SeenDrain != wire.NotDrained || !m.fencing.PrecedesRemoval(hello) {
+		return m.meta.Predecessors
+	}
+	return append(slices.Clip(m.meta.Predecessors), hello.SeenIncarnation)
 }
 
 // getPresentedDrain returns the value of Hello.SeenDrain for p.

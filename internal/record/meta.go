@@ -20,6 +20,8 @@ type Meta struct {
 	Incarnation base.Incarnation
 	// Predecessors are the earlier incarnations of the instance, which this one replaces.
 	Predecessors []base.Incarnation
+	// RemovedIncarnations are the drained databases that had this name before. It needs DecisionFormat.
+	RemovedIncarnations []RemovedIncarnation
 	// FileIdentity identifies the file in which the database was last trusted.
 	FileIdentity string
 	// Confirmed says that a peer knew of no other incarnation.
@@ -51,6 +53,13 @@ type Meta struct {
 	RetentionTime base.WallTime
 	// BackoffEnd is not before the next offer of any rejected call. It needs DecisionFormat.
 	BackoffEnd base.WallTime
+}
+
+// RemovedIncarnation is a database that a peer saw leave the directory after its drain.
+type RemovedIncarnation struct {
+	Incarnation base.Incarnation
+	// LastCommit is the latest of its commits that this peer had seen.
+	LastCommit base.RecordID
 }
 
 // ShardState says for which shards an instance may run calls; see package handoff.

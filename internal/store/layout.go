@@ -74,8 +74,15 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	hasAssignment := len(meta.Assignment.Nodes) > 0
 	hasWaitBuild := meta.WaitBuild != 0
 	hasRetentionTime, hasBackoffEnd := meta.RetentionTime != 0, meta.BackoffEnd != 0
+	hasRemovedIncarnations := len(meta.RemovedIncarnations) > 0
 	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment, &hasWaitBuild, &hasRetentionTime,
-		&hasBackoffEnd)
+		&hasBackoffEnd, &hasRemovedIncarnations)
+	if hasRemovedIncarnations {
+		binenc.Slice(c, &meta.RemovedIncarnations, func(c *binenc.Coder, removed *record.RemovedIncarnation) {
+			binenc.Fixed64(c, &removed.Incarnation)
+			binenc.Uint(c, &removed.LastCommit)
+		})
+	}
 	if hasBackoffEnd {
 		binenc.Int(c, &meta.BackoffEnd)
 	}

@@ -167,10 +167,13 @@ func TestFindObjection(t *testing.T) {
 		{wire.Hello{SeenIncarnation: 3}, ""},
 		{wire.Hello{SeenIncarnation: 4, SeenDrain: wire.Drained}, ""},
 		{wire.Hello{SeenIncarnation: 4}, "knows the instance by incarnation"},
+		{wire.Hello{SeenIncarnation: 5, SeenPosition: base.Position{Commit: 50}}, ""},
+		{wire.Hello{SeenIncarnation: 5, SeenPosition: base.Position{Commit: 51}}, "knows the instance by incarnation"},
 		{wire.Hello{Retired: []base.Incarnation{ownIncarnation}}, "has retired"},
 		{wire.Hello{Incarnation: 21, Predecessors: []base.Incarnation{20}}, "has lost its own database"},
 	} {
-		g := newGuard(t, record.Meta{FileIdentity: "other", Predecessors: []base.Incarnation{3}}, 1, false)
+		removed := []record.RemovedIncarnation{{Incarnation: 5, LastCommit: 50}}
+		g := newGuard(t, record.Meta{FileIdentity: "other", Predecessors: []base.Incarnation{3}, RemovedIncarnations: removed}, 1, false)
 		objection := g.FindObjection(Evidence{Hello: &testCase.hello, Channel: known})
 		require.Equal(t, testCase.expected == "", objection == "", "%+v", testCase.hello)
 		require.Contains(t, objection, testCase.expected)

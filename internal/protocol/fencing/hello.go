@@ -46,7 +46,16 @@ func DescribeLostPosition(seen base.Position) string {
 
 // maySucceed reports whether the database may take the place of the incarnation that the sender of hello knows.
 func (g *Guard) maySucceed(hello *wire.Hello) bool {
-	return hello.SeenIncarnation == 0 || hello.SeenDrain != wire.NotDrained || slices.Contains(g.Meta.Predecessors, hello.SeenIncarnation)
+	return hello.SeenIncarnation == 0 || hello.SeenDrain != wire.NotDrained || slices.Contains(g.Meta.Predecessors, hello.SeenIncarnation) ||
+		g.PrecedesRemoval(hello)
+}
+
+// PrecedesRemoval reports whether the sender of hello knows a removed incarnation of this instance, and none of its commits after the
+// removal. Such a commit would show that the removed database was listed again, and may have new rows.
+func (g *Guard) PrecedesRemoval(hello *wire.Hello) bool {
+	return slices.ContainsFunc(g.Meta.RemovedIncarnations, func(removed record.RemovedIncarnation) bool {
+		return removed.Incarnation == hello.SeenIncarnation && hello.SeenPosition.Commit <= removed.LastCommit
+	})
 }
 
 // canConfirm returns false for a peer that lacks the database which would have seen the lost commits of a copy.

@@ -1,0 +1,36 @@
+"""The caller's backup is taken while payments-2 is drained. The drain is undone, payments-2 runs charges, and is later drained and removed.
+The recovery of that backup exits with 0, although its report omits those charges.
+
+CONTROL=1 takes the backup before the first drain."""
+from cluster import *
+
+def back_up_caller():
+    execute_cli("backup", "--database", "booking-1/booking-1.db", "backup.db").check_returncode()
+
+def remove_last_instance(directory):
+    directory["instances"].pop()
+    directory["instances"][-1]["shards"] = "0-1023"
+
+def run_restore():
+    start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 2, "replicas": 1}})
+    if IS_CONTROL:
+        back_up_caller()
+    execute_cli("drain", "payments-2").check_returncode()
+    if not IS_CONTROL:  # Trigger.
+        back_up_caller()
+    execute_cli("drain", "payments-2", "--undo").check_returncode()
+    call_ids = [make_call("booking-1", "payments.charge", {"token": f"charge-{index}"}) for index in range(30)]
+    require_value(all(wait_for_final_state("booking-1", call_id)["state"] == "done" for call_id in call_ids), "the charges are done")
+    execute_cli("drain", "payments-2").check_returncode()
+    edit_directory(remove_last_instance)
+    stop_nodes(["payments-2"], signal.SIGTERM)
+    require_value(wait_until_healthy(), "status exits with 0 without payments-2")
+    destroy_nodes(["booking-1"])
+    restore_backup("backup.db", "booking-1", "booking-1")
+    result = execute_cli("recover", "--database", "booking-1/booking-1.db", "--json", node_name="booking-1")
+    report = json.loads(result.stdout)
+    print_progress(f"recover exits with {result.returncode}:", summarize_report(report))
+    omitted_ids = set(call_ids) - {entry["call_id"] for entry in report["lost_calls"]}
+    return {"silently_omitted_count": 0}, {"silently_omitted_count": len(omitted_ids) if result.returncode == 0 else 0}
+
+run_case(run_restore)
