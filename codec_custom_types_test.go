@@ -2,6 +2,8 @@ package callkernel_test
 
 import (
 	"encoding/json"
+	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +90,31 @@ func TestMoveOfARepeatedNameIsRefused(t *testing.T) {
 		Item  netPrice `json:",omitzero"`
 	}{}), "has moved")
 	assert.NoError(t, decodeWithEnvelope(t, sent, struct{ Items []netPrice }{}))
+}
+
+func TestEmbeddedPointerThatWouldArriveAsNilIsRefused(t *testing.T) {
+	type Insurance struct {
+		Cents int `json:",omitempty"`
+	}
+	type Coverage struct{ Cents int }
+	type insured struct {
+		*Insurance
+		*strings.Reader // It has no field to send.
+
+		ID int
+	}
+	type covered struct{ *Coverage }
+	empty := insured{Insurance: &Insurance{}}
+	_, err := jsoncodec.Marshal(empty, reflect.TypeOf(empty))
+	require.ErrorContains(t, err, "decoded as nil")
+
+	for _, value := range []any{insured{ID: 1}, insured{Insurance: &Insurance{1}}, covered{&Coverage{}}} {
+		actual, err := convertPayload(t, value, value)
+		require.NoError(t, err, "%+v", value)
+		require.Equal(t, value, actual)
+	}
+	_, err = convertPayload(t, insured{Reader: new(strings.Reader)}, insured{})
+	require.NoError(t, err)
 }
 
 func TestFieldHashesNoticeANilEmbeddedPointer(t *testing.T) {

@@ -51,6 +51,7 @@ func (tx *Tx) PrepareContext(ctx context.Context, query string) (*sql.Stmt, erro
 // A transaction that is begun on the pool is nested in tx. Its Commit is durable only once tx commits, and its
 // Rollback also discards the calls, cancels, signals and timers that were added to tx since it began. The same holds for
 // BEGIN and SAVEPOINT statements. The function fails if it leaves such a transaction open, or if that one's context ends.
+// The Rollback of a read-only one discards nothing, and fails the function if it would have to discard such a call.
 func (tx *Tx) DB() *sql.DB { return tx.unwrap().OpenPool() }
 
 // OpenDB returns a pool that is like [Tx.DB], but runs each statement in the transaction function whose context it gets. It

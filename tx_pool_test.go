@@ -39,6 +39,28 @@ func TestNestedRollbackDiscardsItsRowsCallsKeysAndCancels(t *testing.T) {
 	waitForEffects(t, node, "row", 3)
 }
 
+func TestRollbackOfReadOnlyTransactionAfterACallFailsTheFunction(t *testing.T) {
+	ctx, node := startSingleNode(t, handleCharge)
+	var id callkernel.CallID
+	callInReadOnlyTransaction := func(request int, endTransaction func(*sql.Tx) error) error {
+		return node.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			nested, err := tx.DB().BeginTx(ctx, &sql.TxOptions{ReadOnly: true})
+			if err != nil {
+				return err
+			}
+			id, err = charge.Call(ctx, tx, request)
+			_ = endTransaction(nested) // As after "defer nested.Rollback()".
+			return err
+		})
+	}
+	err := callInReadOnlyTransaction(1, (*sql.Tx).Rollback)
+	require.ErrorIs(t, err, callkernel.ErrStatementDenied)
+	require.ErrorContains(t, err, "read-only")
+	require.NoError(t, callInReadOnlyTransaction(2, (*sql.Tx).Commit))
+	requireDone(t, node, charge, id, 2)
+	require.Equal(t, []int{2}, listEffects(t, node, "charge"))
+}
+
 func TestSavepointsReachNeitherTheKernelNorAnotherFunction(t *testing.T) {
 	ctx, node := startSingleNode(t)
 	runStatements := func(statements ...string) error {

@@ -69,7 +69,7 @@ func TestCorruptionErrorOfIntactFileAbortsOnlyTransaction(t *testing.T) {
 	require.NoError(t, leader.replica.FinishRecovery())
 }
 
-func markNothing() func() { return func() {} }
+func markNothing() (func(), func() bool) { return func() {}, func() bool { return false } }
 
 func TestSavepointBesideRunningWriteFailsOnlyItsFunction(t *testing.T) {
 	db := openTestDB(t, Options{})

@@ -168,8 +168,11 @@ func (t libraryTx) end(ctx context.Context, verb string) error {
 	case depth < t.depth:
 		return base.Errorf(base.CodeStatementDenied, "a statement has already ended this transaction of Tx.DB")
 	}
-	if access.isReadOnly { // Any change since its start was made outside it.
-		verb = "COMMIT"
+	if access.isReadOnly && verb == "ROLLBACK" {
+		if err := access.Tx.checkReadOnlyRollbackLocked(); err != nil {
+			return err
+		}
+		verb = "COMMIT" // Any write since its start was made outside it.
 	}
 	return access.runControl(&transactionControl{verb: verb})
 }

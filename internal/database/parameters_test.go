@@ -87,7 +87,9 @@ func TestReadOnlyTransactionDeniesWrites(t *testing.T) {
 func TestRollbackOfReadOnlyTransactionKeepsTheWritesOfItsFunction(t *testing.T) {
 	db := openTestDB(t, Options{})
 	require.NoError(t, db.RunFunction(func(tx *Tx) error {
-		pool := tx.OpenPool(func() func() { return func() { t.Error("the function's calls were discarded") } })
+		pool := tx.OpenPool(func() (func(), func() bool) {
+			return func() { t.Error("the function's calls were discarded") }, func() bool { return false }
+		})
 		nested, err := pool.BeginTx(t.Context(), &sql.TxOptions{ReadOnly: true})
 		require.NoError(t, err)
 		_, err = tx.ExecContext(t.Context(), insertItem, 1)

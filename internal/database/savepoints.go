@@ -10,8 +10,12 @@ import (
 
 var errOpenTransaction = base.Errorf(base.CodeStatementDenied, "a transaction of Tx.DB was neither committed nor rolled back")
 
-// MarkFunc captures what the function has done outside SQL, such as its calls. rollBack discards what it does afterwards.
-type MarkFunc func() (rollBack func())
+var errReadOnlyRollback = base.Errorf(base.CodeStatementDenied, "a read-only transaction of Tx.DB cannot be rolled back, because a call, cancel, "+
+	"signal or timer was added while it was open; commit it, or add those after its end")
+
+// MarkFunc captures what the function has done outside SQL, such as its calls. rollBack discards what it does afterwards,
+// and hasChanges reports whether there is any.
+type MarkFunc func() (rollBack func(), hasChanges func() bool)
 
 // savepoint is a nested transaction of an application function. In SQLite its name is derived from its index in
 // Tx.savepoints, so an application cannot name a savepoint of the kernel or of another function.
@@ -20,6 +24,9 @@ type savepoint struct {
 	name          string
 	isTransaction bool
 	rollBack      func()
+	hasChanges    func() bool
+	// isRollbackRefused says that the transaction has stayed open after errReadOnlyRollback.
+	isRollbackRefused bool
 }
 
 // transactionControl is a statement as SQLite's authorizer describes it.
@@ -51,7 +58,9 @@ func (tx *Tx) runControlLocked(control *transactionControl, mark MarkFunc) error
 		if err := tx.runSavepointStatementLocked("SAVEPOINT", len(tx.savepoints)); err != nil {
 			return err
 		}
-		tx.savepoints = append(tx.savepoints, &savepoint{name: control.name, isTransaction: !control.isSavepoint, rollBack: mark()})
+		begun := &savepoint{name: control.name, isTransaction: !control.isSavepoint}
+		begun.rollBack, begun.hasChanges = mark()
+		tx.savepoints = append(tx.savepoints, begun)
 		return nil
 	}
 	for index, target := range slices.Backward(tx.savepoints) {
@@ -82,6 +91,21 @@ func (tx *Tx) endSavepointLocked(index int, isRollback bool) error {
 	return tx.releaseSavepointsLocked(index)
 }
 
+// checkReadOnlyRollbackLocked leaves the innermost transaction open if the function has made a call since it began. That call may
+// belong to the transaction, or to writes outside it, which the rollback keeps.
+func (tx *Tx) checkReadOnlyRollbackLocked() error {
+	for _, open := range slices.Backward(tx.savepoints) {
+		if !open.isTransaction {
+			continue
+		}
+		if open.isRollbackRefused = open.hasChanges(); open.isRollbackRefused {
+			return errReadOnlyRollback
+		}
+		break
+	}
+	return nil
+}
+
 func (tx *Tx) countTransactionsLocked() (count int) {
 	for _, open := range tx.savepoints {
 		if open.isTransaction {
@@ -105,6 +129,8 @@ func (tx *Tx) endSavepointsLocked() error {
 	switch {
 	case len(tx.savepoints) == 0:
 		return nil
+	case slices.ContainsFunc(tx.savepoints, func(open *savepoint) bool { return open.isRollbackRefused }):
+		return errReadOnlyRollback
 	case tx.countTransactionsLocked() > 0:
 		return errOpenTransaction
 	case tx.db != nil && tx.db.err != nil:

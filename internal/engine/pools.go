@@ -20,9 +20,9 @@ func OpenContextPool() *sql.DB {
 	})
 }
 
-func (tx *Tx) markDraft() (rollBack func()) {
+func (tx *Tx) markDraft() (rollBack func(), hasChanges func() bool) {
 	if tx.checkWritable() != nil {
-		return func() {}
+		return func() {}, func() bool { return false }
 	}
 	return tx.draft.Mark()
 }

@@ -70,6 +70,9 @@ func (c *comparison) compareValues(received, decoded any, p *plan, path pathHash
 		if p.key == nil || p.hasUnmarshaler {
 			return c.compareObjects(received, members, p, path)
 		}
+		if err := checkDistinctKeys(received, p); err != nil {
+			return err
+		}
 		for _, key := range slices.Sorted(maps.Keys(received)) {
 			if err := c.compareValues(received[key], members[key], element, path); err != nil {
 				return err.addParent(anyElement)

@@ -31,6 +31,23 @@ func checkEmbeddedMethods(value reflect.Value, p *plan, at position) *fieldError
 	return nil
 }
 
+// checkEmbeddedPointers refuses a struct value with an embedded pointer that is set, but whose target writes no member.
+func checkEmbeddedPointers(value reflect.Value, p *plan) *fieldError {
+	for _, embedded := range p.embeddedPointers {
+		isWritten := func(f field) bool {
+			content, err := value.FieldByIndexErr(f.index)
+			return len(f.index) > len(embedded.index) && slices.Equal(f.index[:len(embedded.index)], embedded.index) && err == nil && !mayBeOmitted(content)
+		}
+		if !hasContent(value, embedded.index) || slices.ContainsFunc(p.fields, isWritten) || !value.CanInterface() {
+			continue
+		}
+		if decoded := reflect.New(p.goType); transcodeValue(newPointerTo(value), decoded) && !hasContent(decoded.Elem(), embedded.index) {
+			return newFieldError("every field of the embedded pointer's target is omitted, so it is decoded as nil; give the field a name").addParent(embedded.name)
+		}
+	}
+	return nil
+}
+
 // isDroppedByMarshaler reports whether document, the encoding of the addressable value, is that of an embedded field alone,
 // although another field is set.
 func isDroppedByMarshaler(value reflect.Value, document []byte, depth int) bool {

@@ -225,6 +225,11 @@ func (i *valueInspector) inspectElements(value reflect.Value, p *plan, at positi
 				return err
 			}
 		}
+		if at.isDecodedByType() && p.maySkipKeyMarshaler() {
+			if err := checkStringKey(entries.Key()); err != nil {
+				return err
+			}
+		}
 		if err := i.inspectValue(entries.Value(), p.element, at); err != nil {
 			return err
 		}
@@ -244,6 +249,11 @@ func (i *valueInspector) inspectStruct(value reflect.Value, p *plan, at position
 			if hasContent(value, dropped.index) {
 				return newFieldError("encoding/json skips the field, because %s", dropped.reason).addParent(dropped.name)
 			}
+		}
+	}
+	if at.isDecodedByType() {
+		if err := checkEmbeddedPointers(value, p); err != nil {
+			return err
 		}
 	}
 	for index := range p.fields {

@@ -54,6 +54,8 @@ type structFields struct {
 	isOpaque bool
 	// embeddedCoders has the indexes of the embedded fields whose marshaler or unmarshaler the struct may inherit.
 	embeddedCoders []int
+	// embeddedPointers are the embedded pointers to structs that contribute a field.
+	embeddedPointers []field
 	// wrapped is the result of findWrappedField.
 	wrapped *field
 }
@@ -117,7 +119,9 @@ func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []re
 			p.dropped = append(p.dropped, droppedField{declared.Name, f.index, "it has a json tag, but is not exported"})
 		case isEmbedded && !slices.Contains(embeddings, inner):
 			f.isOptional = parent.isOptional || declared.Type.Kind() == reflect.Pointer
-			b.collectEmbeddedFields(p, candidates, append(slices.Clip(embeddings), inner), f)
+			if b.collectEmbeddedFields(p, candidates, append(slices.Clip(embeddings), inner), f) && declared.Type.Kind() == reflect.Pointer {
+				p.embeddedPointers = append(p.embeddedPointers, f)
+			}
 		case !isEmbedded:
 			f.isOptional = parent.isOptional || slices.Contains(options, "omitempty") || slices.Contains(options, "omitzero")
 			f.isOmittedIfZero = slices.Contains(options, "omitzero") && !hasIsZeroMethod(declared.Type)
@@ -127,12 +131,13 @@ func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []re
 	}
 }
 
-func (b planBuilder) collectEmbeddedFields(p *plan, candidates *[]field, embeddings []reflect.Type, embedded field) {
+func (b planBuilder) collectEmbeddedFields(p *plan, candidates *[]field, embeddings []reflect.Type, embedded field) (hasFields bool) {
 	earlierCount := len(*candidates)
 	b.collectFields(p, candidates, embeddings, embedded)
 	if len(*candidates) == earlierCount && isMarshaler(reflect.PointerTo(embeddings[len(embeddings)-1])) {
 		p.dropped = append(p.dropped, droppedField{embedded.name, embedded.index, "it is embedded, and its marshaler is not called; give it a name"})
 	}
+	return len(*candidates) > earlierCount
 }
 
 // parseChanges reads the options formerly=NAME and removed=NAME.

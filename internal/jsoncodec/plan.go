@@ -96,6 +96,12 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 		p.element, p.traits = b.buildPlan(goType.Elem()), canLoseOnDecode
 	case reflect.Map:
 		p.key, p.element = b.buildPlan(goType.Key()), b.buildPlan(goType.Elem())
+		if p.mayMergeKeys() {
+			p.traits |= canLoseOnDecode
+		}
+		if p.maySkipKeyMarshaler() {
+			p.traits |= canLoseOnEncode
+		}
 	case reflect.Float32, reflect.Float64:
 		p.traits = canLoseOnDecode
 	case reflect.Interface:

@@ -3,17 +3,21 @@ package protocol
 import "slices"
 
 // Mark returns a function that discards what is added to d from now on. It serves an application's savepoint, and
-// can be called repeatedly until the function of an earlier Mark is.
-func (d *Draft) Mark() (rollBack func()) {
+// can be called repeatedly until the function of an earlier Mark is. hasChanges reports whether it would discard anything.
+func (d *Draft) Mark() (rollBack func(), hasChanges func() bool) {
 	d.hasMark = true
 	callCount, signalCount, inverseCount := len(d.calls), len(d.signals), len(d.inverses)
-	return func() {
+	hasChanges = func() bool {
+		return len(d.calls) > callCount || len(d.signals) > signalCount || len(d.inverses) > inverseCount
+	}
+	rollBack = func() {
 		d.wasRolledBack = true
 		for _, inverse := range slices.Backward(d.inverses[inverseCount:]) {
 			inverse()
 		}
 		d.calls, d.signals, d.inverses = slices.Delete(d.calls, callCount, len(d.calls)), d.signals[:signalCount], d.inverses[:inverseCount]
 	}
+	return rollBack, hasChanges
 }
 
 // setDraftEntry is the only way to change a map of d.
