@@ -11,8 +11,8 @@ After a restore, another program's checkpoint or a torn save it is ignored, so i
 
 **Rejected.** Reading the whole file at `Open` needs a checksum of the whole database, and delays each start.
 
-**Limit.** The table is not synced. A write that was lost before the table was last ignored, as after a power loss under load, [stays undetected](bug-ignored-checksums-hide-stale-page.md).
+**Limit.** The table was not synced at first, and did not outlast another program's write: see [the later fix](bug-ignored-checksums-hide-stale-page.md).
 
-**Cost.** 1 MiB of disk per GiB, and an unsynced write of the changed blocks per checkpoint.
+**Cost.** 1 MiB of disk per GiB, and a write of the changed blocks per checkpoint.
 
 **Tests.** `TestSingleCopyDetectsLostWriteAfterRestart`, `TestSingleCopyIgnoresChecksumsOfAnotherState`.

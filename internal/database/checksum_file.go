@@ -45,6 +45,18 @@ func (f fileSet) loadPageChecksums(file base.File) (*pagefile.ChecksumTable, err
 	return pagefile.LoadPageChecksums(content, file, wal)
 }
 
+// checkUnchangedPages precedes the adoption of another program's writes to file, which discards the saved checksums. It fails
+// if they reveal a lost write. With a link, pages of that program can have got their checksums from it.
+func (f fileSet) checkUnchangedPages(file base.File, header *pagefile.Header) error {
+	if linkBytes, err := f.getFileSize(walLinkSuffix); err != nil || linkBytes > 0 {
+		return err
+	}
+	if hasForeignWrite, err := pagefile.HasForeignWrite(file, header); err != nil || !hasForeignWrite {
+		return err
+	}
+	return pagefile.CheckUnchangedPages(f.readChecksumFile(), file, header)
+}
+
 // saveChecksums lets the next start of a large replica run the instance before it has read the whole file.
 func (r *Replica) saveChecksums() {
 	r.checksumFileMutex.Lock()

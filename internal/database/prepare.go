@@ -110,6 +110,9 @@ func (f fileSet) prepareLabelledFile(conn *connection, header *pagefile.Header, 
 	if isReplica && !label.IsClean {
 		return errUnclosedReplica
 	}
+	if err := f.checkUnchangedPages(file, header); err != nil {
+		return err
+	}
 	if err := errors.Join(f.repairWAL(conn), f.adoptCheckpointedPages(file, header, walBytes)); err != nil {
 		return err
 	}

@@ -1,12 +1,16 @@
 package database
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
 
 func TestBackupRefusesStalePageOfReplica(t *testing.T) {
@@ -83,12 +87,88 @@ func TestSingleCopyDetectsLostWriteAfterRestart(t *testing.T) {
 	}
 }
 
+func TestSingleCopyDetectsLostWriteAfterPowerLoss(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		disk := newFaultDisk(t)
+		db := openTestDB(t, disk.options)
+		pageBytes := scanValue[int64](t, db, "PRAGMA page_size")
+		offset := (scanValue[int64](t, db, "SELECT rootpage FROM sqlite_schema WHERE name = 'items'") - 1) * pageBytes
+		commitAndCheckpoint(t, db, insertAmount)
+		stalePage := bytes.Clone(disk.files["test.db"].cached[offset:][:pageBytes])
+		commitAndCheckpoint(t, db, updateAmount)
+		commitAndCheckpoint(t, db, insertRecord)
+		if isClosed {
+			require.NoError(t, db.Close())
+		}
+		disk = disk.clone(t)
+		copy(disk.files["test.db"].durable[offset:], stalePage)
+		disk.losePower()
+		requireFailedReads(t, openTestDB(t, disk.options))
+	}
+}
+
+func runOtherProgramWithoutCheckpoint(t *testing.T, path, query string) {
+	t.Helper()
+	other, err := openConnection(sqlite.Options{Path: path, Access: sqlite.ReadWrite, Sleep: time.Sleep})
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(other.DisableCheckpointOnClose(), other.exec(query), other.close()))
+}
+
+func TestSingleCopyDetectsLostWriteAfterAnotherProgramsWrite(t *testing.T) {
+	for _, isInWAL := range []bool{false, true} {
+		db, path, loseUpdate := openSingleCopyAfterUpdate(t)
+		require.NoError(t, db.Close())
+		if loseUpdate(); isInWAL {
+			runOtherProgramWithoutCheckpoint(t, path, "CREATE TABLE notes (body)")
+		} else {
+			runOtherProgram(t, path, "CREATE TABLE notes (body)")
+		}
+		for range 2 {
+			if isInWAL {
+				db = openTestDB(t, Options{Path: path})
+				commitStatement(t, db, "INSERT INTO notes VALUES (1)")
+				requireFailedReads(t, db)
+				require.NoError(t, db.Close())
+			} else {
+				_, err := Open(Options{Path: path})
+				requireCode(t, base.CodeStorageFailed, err)
+			}
+		}
+		require.NoError(t, Adopt(path, base.Environment{}))
+		require.Equal(t, "amount 1500", scanValue[string](t, openTestDB(t, Options{Path: path}), selectAmount))
+	}
+}
+
 func TestSingleCopyIgnoresChecksumsOfAnotherState(t *testing.T) {
 	const laterUpdate = "UPDATE items SET body = 'amount 1700'"
 	for name, change := range map[string]func(t *testing.T, db *DB, path string) string{
 		"write of another program": func(t *testing.T, db *DB, path string) string {
 			require.NoError(t, db.Close())
 			runOtherProgram(t, path, laterUpdate)
+			return path
+		},
+		"vacuum of another program": func(t *testing.T, db *DB, path string) string {
+			require.NoError(t, db.Close())
+			runOtherProgram(t, path, laterUpdate+"; DROP TABLE callkernel_records; VACUUM")
+			return path
+		},
+		"edited backup that another program has written to": func(t *testing.T, db *DB, path string) string {
+			require.NoError(t, db.Close())
+			reader := openTestReader(t, path)
+			require.NoError(t, reader.Backup(t.Context(), path+".copy", func(querier Querier) error {
+				return querier.(*Tx).conn.exec(laterUpdate)
+			}))
+			require.NoError(t, reader.Close())
+			copyFile(t, path+".copy", path)
+			runOtherProgram(t, path, "CREATE TABLE notes (body)")
+			return path
+		},
+		"write of another program after the kernel has copied an earlier one": func(t *testing.T, db *DB, path string) string {
+			require.NoError(t, db.Close())
+			runOtherProgramWithoutCheckpoint(t, path, laterUpdate)
+			openTestDB(t, Options{Path: path})
+			path = copyWithChecksumsAsAfterKill(t, path)
+			runOtherProgram(t, path, "CREATE TABLE notes (body)")
 			return path
 		},
 		"checkpoint of another program": func(t *testing.T, db *DB, path string) string {

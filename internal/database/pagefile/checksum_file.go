@@ -12,7 +12,8 @@ import (
 //
 //	tableID (16 bytes), element count (8), digest (8), elements (4 each)
 //
-// The file is never synced. One that is torn or outdated does not match its digest or the database's tableID, and is ignored.
+// Only an unreplicated database syncs the file. One that is torn or outdated does not match its digest or the database's tableID,
+// and is ignored.
 const (
 	tableCountOffset, tableDigestOffset, tableHeaderBytes = 16, 24, 32
 	tableElementBytes                                     = 4
@@ -28,9 +29,11 @@ type tableID [16]byte
 func (h *walHeader) getTableID() tableID { return tableID(h[walSaltOffset:]) }
 
 // getTableID names a sealed file whose page 1 ends with filler. The next write transaction of any program changes the counter.
-func (h *Header) getTableID(filler uint64) (id tableID) {
+func (h *Header) getTableID(filler uint64) tableID { return buildSealID(filler, h.getChangeCounter()) }
+
+func buildSealID(filler uint64, changeCounter uint32) (id tableID) {
 	binary.LittleEndian.PutUint64(id[:], filler)
-	binary.LittleEndian.PutUint32(id[8:], h.getChangeCounter())
+	binary.LittleEndian.PutUint32(id[8:], changeCounter)
 	copy(id[12:], "seal")
 	return id
 }
@@ -97,14 +100,20 @@ func LoadPageChecksums(content []byte, database, wal io.ReaderAt) (*ChecksumTabl
 	if err := readWithZeroFill(wal, first[:], 0); err != nil {
 		return nil, err
 	}
-	if first == (walHeader{}) {
-		filler, err := readFiller(database, header.GetPageBytes())
-		if err != nil || !header.IsSealed() {
-			return new(ChecksumTable), err
-		}
-		return loadTable(content, header.getTableID(filler)), nil
+	table := new(ChecksumTable)
+	if first != (walHeader{}) {
+		table = loadTable(content, first.getTableID())
 	}
-	table := loadTable(content, first.getTableID())
+	if table.digest == 0 && header.IsSealed() { // A complete checkpoint would have removed the seal, so wal has every later commit.
+		filler, err := readFiller(database, header.GetPageBytes())
+		if err != nil {
+			return nil, err
+		}
+		table = loadTable(content, header.getTableID(filler))
+	}
+	if first == (walHeader{}) {
+		return table, nil
+	}
 	if err := table.forgetPagesInWAL(wal, &first, header.GetPageBytes()); err != nil {
 		return nil, err
 	}
@@ -112,6 +121,27 @@ func LoadPageChecksums(content []byte, database, wal io.ReaderAt) (*ChecksumTabl
 		return new(ChecksumTable), err
 	}
 	return table, nil
+}
+
+// CheckUnchangedPages compares database, to which another program has written, with content, if that is the table of its last seal.
+// The trailer of page 1 shows that: other programs preserve it, and its copy of the change counter changes with the kernel's next checkpoint.
+// They preserve or discard the other trailers too, so a page that matches its own checksum is one that they have not changed.
+func CheckUnchangedPages(content []byte, database base.File, header *Header) error {
+	var trailer [TrailerBytes]byte
+	if err := readWithZeroFill(database, trailer[:], int64(header.GetPageBytes()-TrailerBytes)); err != nil || len(content) < tableHeaderBytes {
+		return err
+	}
+	sealedCounter := binary.LittleEndian.Uint32(content[8:])
+	if uint16(sealedCounter) != binary.LittleEndian.Uint16(trailer[:]) {
+		return nil
+	}
+	table := loadTable(content, buildSealID(binary.LittleEndian.Uint64(trailer[TrailerBytes-fillerBytes:]), sealedCounter))
+	return visitPages(database, header.GetPageBytes(), 2, uint32(len(table.checksums)), func(number uint32, page []byte) (bool, error) {
+		if !isPageValid(number, page) {
+			return false, nil
+		}
+		return false, table.checkPage("page", int(number-1), page)
+	})
 }
 
 // forgetPagesInWAL removes the pages that a checkpoint may have written since the WAL got header.
@@ -128,10 +158,15 @@ func (t *ChecksumTable) forgetPagesInWAL(wal io.ReaderAt, header *walHeader, pag
 	}
 }
 
-// savePageChecksums saves the table of an unreplicated database, whose file has the state id.
+// savePageChecksums saves and syncs the table of an unreplicated database, whose file has the state id.
 func (l *WriteLayer) savePageChecksums(id tableID) {
 	if l.WriteChecksumFile != nil {
-		l.WriteChecksumFile(func(file base.File) error { return l.Expected.Pages.saveToFile(file, id) })
+		l.WriteChecksumFile(func(file base.File) error {
+			if err := l.Expected.Pages.saveToFile(file, id); err != nil {
+				return err
+			}
+			return l.syncFile(file)
+		})
 	}
 }
 

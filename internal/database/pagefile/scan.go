@@ -135,6 +135,7 @@ func StampPages(file base.File) error {
 	for _, step := range []func() error{
 		// In rollback mode, SQLite truncates the file after its commit. A seal would make the surplus part of the database.
 		func() error { return file.Truncate(int64(pageCount) * int64(pageBytes)) },
+		func() error { return clearFiller(file, pageBytes) },
 		stampOtherPages, file.Sync,
 		func() error { return StampFirstPage(file) }, file.Sync,
 		func() error { return UpdateHeader(file, func(header *Header) { header.SetLabel(Label{}) }) }, file.Sync,
@@ -144,6 +145,17 @@ func StampPages(file base.File) error {
 		}
 	}
 	return nil
+}
+
+// clearFiller durably detaches a saved ChecksumTable from file, since CheckUnchangedPages would take a newly stamped page for a stale one.
+func clearFiller(file base.File, pageBytes int) error {
+	if filler, err := readFiller(file, pageBytes); err != nil || filler == 0 {
+		return err
+	}
+	if err := writeFiller(file, pageBytes, 0); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // RewriteFirstPage is RewriteFile for page 1 of a database, if that exists.

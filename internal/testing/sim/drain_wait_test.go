@@ -30,12 +30,14 @@ func TestReplayedDrainWaitDoesNotReopenFinishedDrain(t *testing.T) {
 			setOutboundFaults(s.callee, netfault.Faults{Capture: 1})
 			require.NoError(t, s.caller.drainKernel())
 
-			var hasReplayedWait, hasSentNotice bool
+			var hasReplayedWait, hasSentNotice, isReplayDue bool
 			s.Network.ObserveFrame = func(_, _ string, frame []byte) {
 				hasReplayedWait = hasReplayedWait || containsMessage[*wire.DrainWait](frame)
 				hasSentNotice = hasSentNotice || containsMessage[*wire.DrainNotice](frame)
-				if containsMessage[*wire.Drain](frame) { // The replay precedes the DrainAck of a new session.
-					s.callee.MessageFaults.ReplayCaptures(math.MaxInt)
+				// The replay precedes the DrainAck of a new session. The callee may establish that session only after the Drain was sent.
+				if isReplayDue || containsMessage[*wire.Drain](frame) {
+					isReplayDue = false // The replayed frames are observed too.
+					isReplayDue = s.callee.MessageFaults.ReplayCaptures(math.MaxInt) == 0
 				}
 			}
 			// A call that waits for the drained instance makes its peer reconnect.

@@ -113,6 +113,7 @@ func injectFailedSync(instance *Instance) func() {
 
 func injectConnectionReset(instance *Instance) func() {
 	instance.Host.ResetConnections()
+	instance.connectionResetCount++
 	return nil
 }
 

@@ -13,9 +13,10 @@ const reconnectTimeout = 5 * time.Second
 
 // BeginShutdown precedes a call of Shutdown. checkResult returns its argument, or nil for ErrReplicasNeeded, since the disk stays.
 // With ChecksShutdowns, that refusal is an error too if the service's other nodes have run without a fault throughout, and are ready.
+// A reset of this node's connections during the shutdown is a fault at their other ends too.
 func (p *Process) BeginShutdown() (checkResult func(error) error) {
 	c, service := p.Instance.Cluster, p.Instance.Service
-	startedAt, processes := c.Elapsed(), c.ListProcesses(service)
+	startedAt, processes, resetCount := c.Elapsed(), c.ListProcesses(service), p.Instance.connectionResetCount
 	return func(err error) error {
 		if base.GetCode(err) != base.CodeReplicasNeeded {
 			return err
@@ -25,7 +26,7 @@ func (p *Process) BeginShutdown() (checkResult func(error) error) {
 				member.Process != p && !member.isReady()
 		}
 		if !c.ChecksShutdowns || !p.IsAlive() || !slices.Equal(processes, c.ListProcesses(service)) ||
-			slices.ContainsFunc(c.ListMembers(service), explainsRefusal) {
+			resetCount != p.Instance.connectionResetCount || slices.ContainsFunc(c.ListMembers(service), explainsRefusal) {
 			c.Counters["shutdown_refusal_explained"]++
 			return nil
 		}
