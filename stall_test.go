@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -46,8 +47,10 @@ func TestBlockedWriterIsLoggedAndFailsLiveness(t *testing.T) {
 	id := kerneltest.Call(node, charge, 0)
 	func() {
 		defer blocker.release()
-		kerneltest.WaitUntil(t, "the stall is logged", func() bool { return strings.Contains(log.String(), "blocks the writer") })
-		require.Regexp(t, `startStallingNode\.func[.\d]+ \(HandleTx of payments.charge, call `+id.String()+`.*blockWriter.*stall_test.go`, log.String())
+		// On a slow host, the function that creates the schema can reach StallTimeout too.
+		expected := regexp.MustCompile(`startStallingNode\.func[.\d]+ \(HandleTx of payments.charge, call ` + id.String() + `.*blockWriter.*stall_test.go`)
+		kerneltest.WaitUntil(t, "the stall is logged with its function and stack", func() bool { return expected.MatchString(log.String()) })
+		require.Contains(t, log.String(), "blocks the writer")
 		require.Equal(t, http.StatusServiceUnavailable, getLiveness())
 	}()
 	requireDone(t, node, charge, id, 0)

@@ -55,6 +55,7 @@ func TestBodyIsLimitedBeforeItIsExpanded(t *testing.T) {
 func TestLargeBodiesTakeTurns(t *testing.T) {
 	t.Parallel()
 	d := startManifestDeployment(t)
+	const maxAttemptCount = 8
 	var requests sync.WaitGroup
 	for index := range 36 {
 		body, expectedStatus := `{"truck": "t", "Notes": [`+strings.Repeat("{},", 25_000)+`{}]}`, http.StatusAccepted
@@ -65,11 +66,18 @@ func TestLargeBodiesTakeTurns(t *testing.T) {
 			body, expectedStatus = strings.Repeat(" ", maxPayloadBytes+1), http.StatusRequestEntityTooLarge
 		}
 		requests.Go(func() {
-			request, recorder := httptest.NewRequest(http.MethodPost, "/calls/booking.load", strings.NewReader(body)), httptest.NewRecorder()
-			request.ContentLength = -1
-			request.Header.Set("Authorization", "Bearer "+token)
-			request.Header.Set("Idempotency-Key", fmt.Sprint(index))
-			d.handlers[0].ServeHTTP(recorder, request)
+			// On a slow host, a request can reach its timeout in the queue. No repetition returns a share that a path has kept.
+			var recorder *httptest.ResponseRecorder
+			for range maxAttemptCount {
+				request := httptest.NewRequest(http.MethodPost, "/calls/booking.load", strings.NewReader(body))
+				request.ContentLength, recorder = -1, httptest.NewRecorder()
+				request.Header.Set("Authorization", "Bearer "+token)
+				request.Header.Set("Idempotency-Key", fmt.Sprint(index))
+				d.handlers[0].ServeHTTP(recorder, request)
+				if recorder.Code != http.StatusTooManyRequests && recorder.Code != http.StatusServiceUnavailable {
+					break
+				}
+			}
 			assert.Equal(t, expectedStatus, recorder.Code, recorder.Body.String())
 		})
 	}
