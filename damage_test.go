@@ -125,7 +125,11 @@ func TestRandomBitFlipsGiveNoWrongValue(t *testing.T) {
 			for range flipCount {
 				bitIndex := random.IntN(8 * map[string]int{"": fixture.databaseBytes, "-wal": fixture.walBytes}[test.suffix])
 				fixture.restoreWithFlip(t, node.Config.Path, test.suffix, bitIndex)
-				if err := fixture.readEverything(t, node); err != nil {
+				// Each flip needs several syncs, so it gets its own timeout.
+				ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
+				node.Cluster.Context = ctx
+				err := fixture.readEverything(t, node)
+				if cancel(); err != nil {
 					require.ErrorIs(t, err, callkernel.ErrCorrupt, "bit %d", bitIndex)
 					detectedCount++
 				}

@@ -2,6 +2,7 @@ package callkernel_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -238,13 +239,15 @@ func TestTransactionFunctionCannotUseOtherInstances(t *testing.T) {
 	s := newForwardingService(t, 3)
 	s.startNodes(allNodes)
 	s.waitForKernelCounts(3, 1, 1, 1)
-	node, otherKernel := s.nodes[0], s.nodes[1].ListKernels()[0]
+	node := s.nodes[0]
 	for index := range 6 {
 		key := fmt.Sprint("key-", index)
 		id, err := refund.Submit(s.ctx, node, key, 1)
 		require.NoError(t, err)
 		errs := map[string]error{}
-		require.NoError(t, node.ListKernels()[0].Update(s.ctx, func(ctx context.Context, _ *callkernel.Tx) error {
+		otherKernel, err := s.nodes[1].GetKernel(s.ctx)
+		require.NoError(t, err)
+		useOtherInstances := func(ctx context.Context, _ *callkernel.Tx) error {
 			ctx = []context.Context{ctx, s.ctx}[index%2]
 			_, errs["Submit"] = charge.Submit(ctx, node, key, 1)
 			_, errs["Cancel"] = node.Cancel(ctx, id)
@@ -253,7 +256,15 @@ func TestTransactionFunctionCannotUseOtherInstances(t *testing.T) {
 			errs["Signal.Submit"] = callkernel.NewSignal[int]("approval").Submit(ctx, node, id, key, 1)
 			errs["Update"] = otherKernel.Update(ctx, insertCharge)
 			return nil
-		}))
+		}
+		s.waitUntil("the function has run", func() bool { // A slow sync can move the instance.
+			k, err := node.GetKernel(s.ctx)
+			require.NoError(t, err)
+			if err = k.Update(s.ctx, useOtherInstances); !errors.Is(err, callkernel.ErrMoved) && !errors.Is(err, callkernel.ErrCommitUnknown) {
+				require.NoError(t, err)
+			}
+			return err == nil
+		})
 		for operation, err := range errs {
 			assert.ErrorIs(t, err, callkernel.ErrInTransaction, "%s with %s", operation, key)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -96,16 +97,40 @@ func TestStatusReportsFailedCompensationBehindManyOpenOnes(t *testing.T) {
 	require.Contains(t, d.runCLI(exitUnhealthy, "status").stdout, "failed compensations: 1")
 }
 
+// refundTimeout passes only in restartAfterRefundTimeout.
+const refundTimeout = 10 * time.Minute
+
+type offsetClock struct {
+	base.Scheduler
+	offset time.Duration
+}
+
+func (c offsetClock) Now() base.Instant {
+	now := c.Scheduler.Now()
+	now.Wall = now.Wall.Add(c.offset)
+	return now
+}
+
+// restartAfterRefundTimeout restarts node as if it had been stopped for refundTimeout. The others get that time at their next start.
+func (d *deployment) restartAfterRefundTimeout(node *kerneltest.Node) {
+	d.stopNode(node)
+	for _, current := range d.Nodes {
+		current.Environment.Scheduler = offsetClock{base.NewSystemScheduler(), refundTimeout}
+	}
+	node.Start()
+}
+
 func TestRedriveByFilterSelectsExpiredRedrive(t *testing.T) {
 	t.Parallel()
 	d, _ := startRefunds(t, callRefund)
-	failedID := kerneltest.Call(d.web, refundMethod, "", callkernel.WithTimeout(2*time.Second))
+	failedID := kerneltest.Call(d.web, refundMethod, "", callkernel.WithTimeout(refundTimeout))
 	d.web.WaitForState(failedID, callkernel.StateFailed)
 	d.stopNode(d.payments)
 	d.stopNode(d.web) // Ends its session with payments-1, so that the re-drive stays unbound.
 	d.web.Start()
 	d.flags = append(d.flags, "--instance=web-1")
 	d.runCLI(0, "redrive", failedID.String())
+	d.restartAfterRefundTimeout(d.web)
 	expiredID := d.web.WaitForState(d.web.GetStatus(failedID).RedrivenAs, callkernel.StateCancelled).CallID
 	d.runCLI(0, "redrive", "--method=payments.refund", "--yes")
 	require.NotZero(t, d.web.GetStatus(expiredID).RedrivenAs)
@@ -114,7 +139,7 @@ func TestRedriveByFilterSelectsExpiredRedrive(t *testing.T) {
 func TestExpiredCompensationIsReportedAndRedriven(t *testing.T) {
 	t.Parallel()
 	d, isRepaired := startRefunds(t, func(ctx context.Context, tx *callkernel.Tx) error {
-		_, err := refundMethod.Call(ctx, tx, "", callkernel.WithTimeout(2*time.Second))
+		_, err := refundMethod.Call(ctx, tx, "", callkernel.WithTimeout(refundTimeout))
 		return err
 	})
 	id := d.startSleepingShipment()
@@ -122,6 +147,8 @@ func TestExpiredCompensationIsReportedAndRedriven(t *testing.T) {
 	d.stopNode(d.booking) // Ends its session with payments-1, so that the refund stays unbound.
 	d.booking.Start()
 	d.runCLI(0, "cancel", id.String())
+	d.waitForOutput("payments.refund", "calls", "list", "--state=open")
+	d.restartAfterRefundTimeout(d.booking)
 	d.waitForOutput("payments.refund", "calls", "list", "--state=cancelled")
 	require.Contains(t, d.runCLI(exitUnhealthy, "status", "--instance=booking-1").stdout, "failed compensations: 1")
 	isRepaired.Store(true)

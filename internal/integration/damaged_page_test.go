@@ -130,9 +130,9 @@ func TestOperatorQueryStartsRepairOfDamagedReplica(t *testing.T) {
 	s.waitForKernel(func(k *callkernel.Kernel) bool { return listRecords(t, k).Code == http.StatusOK })
 }
 
-func executeSQL(ctx context.Context, run func(context.Context, callkernel.TxFunc) error, query string) error {
+func executeSQL(ctx context.Context, run func(context.Context, callkernel.TxFunc) error, query string, args ...any) error {
 	return run(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		_, err := tx.ExecContext(ctx, query)
+		_, err := tx.ExecContext(ctx, query, args...)
 		return err
 	})
 }

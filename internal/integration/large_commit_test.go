@@ -2,6 +2,7 @@ package integration_test
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"sync"
@@ -18,9 +19,9 @@ import (
 
 const (
 	createBlobs = "CREATE TABLE IF NOT EXISTS blobs (id INTEGER PRIMARY KEY, body BLOB)"
-	// insertManyBlobs writes 12 MB, which exceeds the size of a whole commit.
+	// insertManyBlobs writes the 12 MB of its parameter, which exceed the size of a whole commit.
 	insertManyBlobs = `WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 12000)
-		INSERT INTO blobs (body) SELECT randomblob(1000) FROM numbers`
+		INSERT INTO blobs (body) SELECT substr(?, 1000 * n - 999, 1000) FROM numbers`
 	insertEndlessBlobs = `WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers)
 		INSERT INTO blobs (body) SELECT zeroblob(1000) FROM numbers`
 )
@@ -44,8 +45,10 @@ func TestLargeMigrationReachesFollowersOutsideTheSharedLog(t *testing.T) {
 	s := newStorageService(withSmallTransactions(t.Context()), t, func(ctx context.Context, k *callkernel.Kernel) error {
 		return executeSQL(ctx, k.Update, createBlobs)
 	})
+	bodies := make([]byte, 12_000_000)
+	rand.Read(bodies) // The log compresses other data, and randomblob is slow under the race detector.
 	first := s.waitForKernel(func(k *callkernel.Kernel) bool {
-		return executeSQL(s.ctx, k.Migrate, "DELETE FROM blobs;"+insertManyBlobs) == nil
+		return executeSQL(s.ctx, k.Migrate, "DELETE FROM blobs;"+insertManyBlobs, bodies) == nil
 	})
 	for _, config := range s.configs {
 		assert.Less(t, sumFileBytes(t, config.DataDirectory, "log-?"), int64(4<<20))

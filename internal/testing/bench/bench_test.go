@@ -40,18 +40,27 @@ func measureProcesses(t *testing.T, configs []instanceConfig, duration time.Dura
 	return measured
 }
 
+// maxWindow bounds the duration of a measurement that a test repeats because it had too few calls.
+const maxWindow = 30 * time.Second
+
 func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
 	for _, name := range ListNames() {
 		t.Run(name, func(t *testing.T) {
 			dataDirectory := t.TempDir()
-			result, err := Run(t.Context(), Options{
-				Name: name, Duration: 1500 * time.Millisecond, Warmup: time.Nanosecond, InstanceCount: 2, RateFactor: 1,
-				DataDirectory: dataDirectory, Progress: t.Output(),
-			})
-			require.NoError(t, err)
-			require.NoError(t, result.Err())
-			assert.Positive(t, result.CallsDone)
-			assert.Equal(t, result.CallsOffered, result.CallsDone+result.CallsCancelled)
+			var result *Report
+			// One slow sync can fill a short window, in which no call then finishes.
+			for duration := 1500 * time.Millisecond; result == nil || result.FloorCallsPerSecond == 0; duration *= 2 {
+				require.Less(t, duration, maxWindow, "the floor finishes no call")
+				var err error
+				result, err = Run(t.Context(), Options{
+					Name: name, Duration: duration, Warmup: time.Nanosecond, InstanceCount: 2, RateFactor: 1,
+					DataDirectory: dataDirectory, Progress: t.Output(),
+				})
+				require.NoError(t, err)
+				require.NoError(t, result.Err())
+				assert.Positive(t, result.CallsDone)
+				assert.Equal(t, result.CallsOffered, result.CallsDone+result.CallsCancelled)
+			}
 			assert.Equal(t, benchmarks[name].load.Large.CallsPerSecond > 0, result.LargeCalls > 0)
 			assert.Positive(t, result.FloorCPUMicrosecondsPerCall)
 			assert.Positive(t, result.FloorSyncsPerCall)
@@ -62,24 +71,31 @@ func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
 	}
 }
 
-// With one call at a time, no sync is shared. Calls at the ends of the window count in part.
+// With one call at a time, no sync is shared. Calls at the ends of the window count in part, which minCallCount keeps within the tolerance.
 func TestFloorSyncsEachWriteOnAMajority(t *testing.T) {
+	const minCallCount = 20
 	for replicaCount, expectedSyncCount := range map[int]int64{1: 3, 3: 6, 5: 9} {
-		instances, loads := benchmarks["latency"].buildTopology()
-		layout := deployment.Layout(t.TempDir())
-		nodes, releasePorts, err := deploy(layout, instances, replicaCount)
-		require.NoError(t, err)
-		defer releasePorts()
-		var configs []instanceConfig
-		for _, node := range nodes {
-			configs = append(configs, instanceConfig{
-				Name: node.Name, Layout: layout, IsFloor: true, Replicas: replicaCount, Load: loads[node.Name],
-			})
+		measured := new(measurement)
+		for duration := time.Second; measured.FinishedCount < minCallCount; duration *= 2 {
+			require.Less(t, duration, maxWindow, "%d replicas finish only %d calls", replicaCount, measured.FinishedCount)
+			measured = measureLatencyFloor(t, replicaCount, duration)
 		}
-		measured := measureProcesses(t, configs, time.Second)
-		assert.Len(t, nodes, 2*replicaCount)
 		assert.InEpsilon(t, expectedSyncCount*measured.FinishedCount, measured.Counters.Syncs, 0.15, "%d replicas", replicaCount)
 	}
+}
+
+func measureLatencyFloor(t *testing.T, replicaCount int, duration time.Duration) *measurement {
+	instances, loads := benchmarks["latency"].buildTopology()
+	layout := deployment.Layout(t.TempDir())
+	nodes, releasePorts, err := deploy(layout, instances, replicaCount)
+	require.NoError(t, err)
+	defer releasePorts()
+	assert.Len(t, nodes, 2*replicaCount)
+	var configs []instanceConfig
+	for _, node := range nodes {
+		configs = append(configs, instanceConfig{Name: node.Name, Layout: layout, IsFloor: true, Replicas: replicaCount, Load: loads[node.Name]})
+	}
+	return measureProcesses(t, configs, duration)
 }
 
 // The expected values were computed at 79e4adc. Releases are compared by these calls, so they must not change.
