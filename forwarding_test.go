@@ -247,7 +247,7 @@ func TestTransactionFunctionCannotUseOtherInstances(t *testing.T) {
 		errs := map[string]error{}
 		otherKernel, err := s.nodes[1].GetKernel(s.ctx)
 		require.NoError(t, err)
-		useOtherInstances := func(ctx context.Context, _ *callkernel.Tx) error {
+		var useOtherInstances callkernel.TxFunc = func(ctx context.Context, _ *callkernel.Tx) error {
 			ctx = []context.Context{ctx, s.ctx}[index%2]
 			_, errs["Submit"] = charge.Submit(ctx, node, key, 1)
 			_, errs["Cancel"] = node.Cancel(ctx, id)

@@ -16,3 +16,23 @@
 | `TestOverloadCausesNoElectionAndNoDemotion` | It blocks a leader for 4 s, which is close to the election timeout under its latency | It is deterministic, but 7 of 16 other seeds fail it, so a change of the schedule can too. **Open:** not traced. The simulated storage of groups omits the backup's lock, with which its seed failed |
 | `.ci/run` | Process ids wrap around, and `wait` failed with 127 for a background step that had passed | Each such step records its success in a file |
 | `TestWALStaysBoundedUnderOverlappingViews` | [A bug](bug-busy-writer-misses-pause-of-views.md) that needs slow commits | Fixed. The test has a fake clock, a case with long transactions, and a limit of 4 times the WAL's instead of 12 |
+
+## Tests under injected delays
+
+The tests on real clocks ran on shared, overloaded cores in three ways: with the race detector, with random suspensions of the whole process
+of up to 2.5 s, and as a patched build that delays syncs by up to 0.8, 1.6 or 3.2 s, and some wakeups by a quarter of that. Suspensions alone
+failed no test without the race detector.
+
+| Test | Cause | State |
+|---|---|---|
+| `TestLargeBodiesTakeTurns` | With the race detector, a request reached its 15 s in the queue | It repeats a 429 or 503 up to 7 times, as a client would. A share that is never released still fails it |
+| `TestLargeMigrationReachesFollowersOutsideTheSharedLog` | With the race detector, `randomblob` used up the test's 90 s | The 12 MB are a parameter. Alone, it takes 5 s instead of 25 |
+| `TestRemovedLineOfDeadNodeKeepsTheOtherCopies` | With the race detector and suspensions, it had not finished after 90 s. A congested leader delays moves by up to 30 s, but that was not traced. `TestRacingCommandsRedriveEachCallOfAnOutageOnce` took 74 s | `kerneltest.Timeout` is **three times as long with the race detector**. CI's other run of each test keeps 90 s |
+| `TestRandomBitFlipsGiveNoWrongValue` | 250 starts shared one timeout, which slow syncs used up | Each start has its own |
+| `TestRunChecksCallsAndMeasuresFloor` | No call of the floor finished in a window of 1.5 s | It doubles the window until one does. So does `TestFloorSyncsEachWriteOnAMajority`, until it has 20 calls |
+| `TestPageShowsStepsWithTimes` | It ran across midnight, after which the page shows dates | It accepts a date |
+| `TestTransactionFunctionCannotUseOtherInstances` | A slow sync moved the instance, and the test panicked | It follows the move |
+| `TestRedriveByFilterSelectsExpiredRedrive`, `TestExpiredCompensationIsReportedAndRedriven` | By reading: a call had to finish within 2 s | Its timeout is 10 minutes, which a clock offset ends |
+| `TestBlockedWriterIsLoggedAndFailsLiveness` | By reading: a slow function at the start could log the awaited text | It waits for the whole expected record |
+| `TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention` | By reading: the result could expire before the wait | It accepts `ErrExpired`, which a refused re-drive cannot have |
+| `TestOlderSchemaVersionNeverRunsMigratedInstance`, `TestRequestInStalledCommitEndsWithItsContext`, `TestShutdownNamesCopiesThatAnEmptyNodeStillLacks` | Each failed once with syncs of over 1 s. The logs of the first two show an unplanned move, and the third had a demoted voter | **Open:** many tests of several nodes assume that nothing else moves an instance. None failed so with syncs of up to 0.8 s, or on the real disk |

@@ -21,7 +21,7 @@ func (b browser) waitForEntry(pattern string) {
 func TestPageShowsStepsWithTimes(t *testing.T) {
 	t.Parallel()
 	b, d := startBrowser(t), startShipping(t, "ok")
-	const timePattern = `^\d\d:\d\d:\d\d\.\d+ `
+	const timePattern = `^(\d{4}-\d\d-\d\d )?\d\d:\d\d:\d\d\.\d+ ` // The page adds the date after midnight.
 	b.runActions(chromedp.Navigate(d.startUI() + "&call=" + d.startSleepingShipment().String()))
 	b.waitForEntry(timePattern + `step quote done \d+ m?s`)
 	b.waitForEntry(timePattern + `child deposit: payments.deposit done`)

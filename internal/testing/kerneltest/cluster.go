@@ -21,7 +21,7 @@ import (
 )
 
 // Timeout bounds the life of a cluster and every wait. Only a failing test reaches it.
-const Timeout = 90 * time.Second
+const Timeout = slowdownFactor * 90 * time.Second
 
 // Cluster is a set of nodes that share a directory.
 type Cluster struct {
