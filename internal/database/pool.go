@@ -28,7 +28,7 @@ type readerPool struct {
 
 	mutex sync.Mutex
 	idle  []*connection
-	// queues is indexed by depth, and activeCount sums their running snapshots.
+	// queues has one element for each nestingLevel in use, and activeCount sums their running snapshots.
 	queues      []*snapshotQueue
 	activeCount int
 	isClosed    bool
@@ -157,8 +157,10 @@ func (p *readerPool) resumeLocked() {
 	if p.isPaused {
 		p.isPaused = false
 		p.resumeAlarm.Stop()
-		p.admitWaitersLocked(p.queues[0], false)
-		p.restartOverflowLocked(p.queues[0])
+		for _, queue := range p.queues {
+			p.admitWaitersLocked(queue, false)
+			p.restartOverflowLocked(queue)
+		}
 	}
 }
 

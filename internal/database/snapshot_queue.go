@@ -3,6 +3,7 @@ package database
 import (
 	"container/list"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -14,7 +15,7 @@ const (
 	// overflowInterval is the interval at which further snapshots start while no slot becomes free, so that a
 	// few slow ones do not block the rest.
 	overflowInterval = 2 * time.Millisecond
-	// maxSnapshotCount bounds the running snapshots of one depth. Each needs two file descriptors and a page cache.
+	// maxSnapshotCount bounds the running snapshots of one queue. Each needs two file descriptors and a page cache.
 	maxSnapshotCount = 64
 )
 
@@ -31,12 +32,30 @@ func GetSnapshotDepth(ctx context.Context) int {
 	return depth
 }
 
-// snapshotQueue admits the snapshots of one depth in order of arrival. Each depth has its own queue: in a shared
+type queryDepthKey struct{}
+
+// WithQueryDepth returns a context for the snapshots of a query on which a chain of queryDepth snapshots waits, each
+// through a query. Those can belong to any database.
+func WithQueryDepth(ctx context.Context, queryDepth int) context.Context {
+	return context.WithValue(ctx, queryDepthKey{}, queryDepth)
+}
+
+// GetQueryDepth returns the depth from WithQueryDepth, or 0.
+func GetQueryDepth(ctx context.Context) int {
+	queryDepth, _ := ctx.Value(queryDepthKey{}).(int)
+	return queryDepth
+}
+
+// nestingLevel holds the results of GetQueryDepth and GetSnapshotDepth.
+type nestingLevel struct{ queryDepth, snapshotDepth int }
+
+// snapshotQueue admits the snapshots of one level in order of arrival. Each level has its own queue: in a shared
 // one, the outer snapshots could hold every slot while they wait for their inner ones.
 //
 // Invariant: slotCount <= readerSlotCount and slotCount <= runningCount <= maxSnapshotCount. The pool's mutex
 // guards all fields.
 type snapshotQueue struct {
+	level nestingLevel
 	// waiters holds values of type *snapshotTicket.
 	waiters                 list.List
 	slotCount, runningCount int
@@ -53,13 +72,14 @@ type snapshotTicket struct {
 
 // admit returns once a snapshot may start, which releaseTicket must follow, or with the error of ctx.
 func (p *readerPool) admit(ctx context.Context) (*snapshotTicket, error) {
-	depth := GetSnapshotDepth(ctx)
+	level := nestingLevel{GetQueryDepth(ctx), GetSnapshotDepth(ctx)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for len(p.queues) <= depth {
-		p.queues = append(p.queues, &snapshotQueue{})
+	index := slices.IndexFunc(p.queues, func(queue *snapshotQueue) bool { return queue.level == level })
+	if index < 0 {
+		index, p.queues = len(p.queues), append(p.queues, &snapshotQueue{level: level})
 	}
-	queue := p.queues[depth]
+	queue := p.queues[index]
 	ticket := &snapshotTicket{queue: queue}
 	if queue.waiters.Len() == 0 && p.canAdmitLocked(queue, false) {
 		p.grantLocked(ticket)
@@ -80,9 +100,10 @@ func (p *readerPool) admit(ctx context.Context) (*snapshotTicket, error) {
 	return ticket, nil
 }
 
-// canAdmitLocked lets inner snapshots pass during a pause, which would otherwise wait for them.
+// canAdmitLocked lets inner snapshots pass during a pause, which would otherwise wait for them. Nested queries do not
+// pass: their outer snapshots can belong to another database, so the pause would never drain.
 func (p *readerPool) canAdmitLocked(queue *snapshotQueue, allowsOverflow bool) bool {
-	isPaused := p.isPaused && queue == p.queues[0]
+	isPaused := p.isPaused && queue.level.snapshotDepth == 0
 	return p.isClosed || !isPaused && queue.runningCount < maxSnapshotCount && (allowsOverflow || queue.slotCount < readerSlotCount)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -24,6 +25,8 @@ const (
 	defaultQueryLimit = 4096
 	// maxGrownStackCount bounds those of them that hold a stack of SQLite's size while they wait.
 	maxGrownStackCount = 256
+	// maxQueryDepth is the last depth with its own snapshots and admission. It bounds the snapshots of an endless recursion.
+	maxQueryDepth = 8
 )
 
 // QueryHandler answers a query in a read-only transaction, which also includes the call of encodeResponse.
@@ -33,12 +36,18 @@ type registeredQuery struct {
 	handler     QueryHandler
 	policy      protocol.Policy
 	activeCount atomic.Int64
+	// admissions is indexed by query depth: in a shared one, the outer queries could hold every slot while they wait for their inner ones.
+	admissions [maxQueryDepth + 1]*queryAdmission
 	// encoders records no response, and so admits minRunningQueryCount. It bounds the codec's copies of responses that admission has underestimated.
-	admission, encoders *queryAdmission
+	encoders *queryAdmission
 }
 
 func newRegisteredQuery(handler QueryHandler, policy protocol.Policy) *registeredQuery {
-	return &registeredQuery{handler: handler, policy: policy, admission: newQueryAdmission(), encoders: newQueryAdmission()}
+	query := &registeredQuery{handler: handler, policy: policy, encoders: newQueryAdmission()}
+	for queryDepth := range query.admissions {
+		query.admissions[queryDepth] = newQueryAdmission()
+	}
+	return query
 }
 
 func (q *registeredQuery) buildResponse(ctx context.Context, scheduler base.Scheduler, tx *engine.Tx, request []byte) ([]byte, error) {
@@ -116,6 +125,9 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 	}
 	message := request{kind: kindQuery, call: protocol.CallRequest{Method: name, RoutingKey: routingKey, Payload: payload}}
 	message.call.Deadline = protocol.NewRelativeTime(timeout)
+	if engine.IsInsideFunction(ctx) {
+		message.queryDepth = uint8(min(database.GetQueryDepth(ctx)+1, maxQueryDepth))
+	}
 	lastProblem := "it has not answered"
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		var err error
@@ -185,6 +197,9 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 		return response{err: base.Errorf(base.CodePermissionDenied, "query %s does not allow service %s", name, callerService)}
 	}
 	var answer response
+	if message.queryDepth > 0 {
+		ctx = database.WithQueryDepth(ctx, min(int(message.queryDepth), maxQueryDepth))
+	}
 	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload)
 	if refusal, isRefusal := errors.AsType[shardRefusalError](answer.err); isRefusal {
 		answer.instance = refusal.holder
@@ -229,16 +244,17 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 	}
 	hasRun := false
 	var handlerErr error
-	err = k.runAdmittedView(ctx, query.admission, func(ctx context.Context, tx *engine.Tx) error {
+	admission := query.admissions[database.GetQueryDepth(ctx)]
+	err = k.runAdmittedView(ctx, admission, func(ctx context.Context, tx *engine.Tx) error {
 		if err := k.checkShardIsOwned(tx, shard); err != nil {
 			return err
 		}
 		hasRun = true
 		encoded, handlerErr = query.buildResponse(ctx, k.Node.scheduler, tx, payload)
 		if handlerErr == nil || ctx.Err() == nil {
-			query.admission.recordResponse(len(encoded))
+			admission.recordResponse(len(encoded))
 		} else {
-			query.admission.recordInterruption()
+			admission.recordInterruption()
 		}
 		return handlerErr
 	})

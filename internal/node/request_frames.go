@@ -52,6 +52,8 @@ type request struct {
 	cancelToken uint64
 	// signalSender belongs to kindSignal.
 	signalSender protocol.SignalSender
+	// queryDepth belongs to kindQuery; see database.WithQueryDepth.
+	queryDepth uint8
 	// isForFormerOwner says that an answer with lacksKey ends a kindSubmit. It is not encoded.
 	isForFormerOwner bool
 	// isRepeated says that an earlier attempt has failed. It is not encoded.
@@ -85,6 +87,7 @@ type requestSuffix struct {
 	fieldHashes                        string
 	signalSender                       protocol.SignalSender
 	submitter                          base.CallID
+	queryDepth                         uint8
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
@@ -96,6 +99,7 @@ func (s *requestSuffix) codeFields(c *binenc.Coder) {
 	binenc.String(c, &s.fieldHashes)
 	s.signalSender.CodeFields(c)
 	c.CallID(&s.submitter)
+	binenc.Uint(c, &s.queryDepth)
 }
 
 func (t *processTime) codeFields(c *binenc.Coder) {
@@ -106,14 +110,14 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
 		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.IsAwaitedByRedrive, r.call.Compensates,
-		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes), r.signalSender, r.call.Submitter,
+		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes), r.signalSender, r.call.Submitter, r.queryDepth,
 	}
 }
 
 func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
 	r.startTime, r.cancelToken, r.call.SubmitterBuild, r.call.MayRepeat = s.startTime, s.cancelToken, s.submitterBuild, s.mayRepeat
-	r.signalSender, r.call.IsAwaitedByRedrive, r.call.Submitter = s.signalSender, s.isAwaitedByRedrive, s.submitter
+	r.signalSender, r.call.IsAwaitedByRedrive, r.call.Submitter, r.queryDepth = s.signalSender, s.isAwaitedByRedrive, s.submitter, s.queryDepth
 	if s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
 	}
@@ -138,7 +142,7 @@ func (r *request) codeFields(c *binenc.Coder) {
 // encode appends the kind of a read's condition, or the header of the payload's envelope. A node of wire version 3 neither
 // sends nor reads them, and so answers a read with any revision from MinRevision on. awaitsResult and the fingerprints follow the
 // header, and an earlier node ignores them. They are left out where an empty header would make that node discard TrailerBytes.
-// A request with a payload has a suffix only if its receiver reads that.
+// A request with a payload has a suffix only if its receiver reads that, or if it is a query, whose TrailerBytes is 0 without a header.
 func (r *request) encode() []byte {
 	sent, encoder := *r, binenc.NewEncoder(nil)
 	legacy, header, trailerBytes := envelope.Split(r.call.Payload, base.PayloadBytesCeiling)
