@@ -38,6 +38,8 @@ type Leadership struct {
 	IsSoleVoter bool
 	// IsPredecessorAlive says that the previous leader lost its leadership, but not its process, which is no crash.
 	IsPredecessorAlive bool
+	// PredecessorProcessID is the process of the previous leader, or 0 if that is unknown.
+	PredecessorProcessID uint64
 }
 
 // majorityWait is the writer's wait for a commit's majority.

@@ -147,15 +147,16 @@ func (e *Engine) loadMachine() (err error) {
 		return err
 	}
 	var node string
+	var predecessorProcessID uint64
 	if options.Leadership != nil {
-		node = options.Leadership.Node
+		node, predecessorProcessID = options.Leadership.Node, options.Leadership.PredecessorProcessID
 	}
 	e.machine = protocol.New(protocol.Options{
 		Self: options.Self, Directory: options.GetDirectory(), FileIdentity: fileIdentity, Limits: options.Limits,
 		Storage: e.store, Host: machineHost{e}, Random: random, Logger: options.Logger, Recovery: options.Recovery, IsReplicated: isVouchedFor,
 		CheckSubmittedCalls: e.checkSubmittedCalls,
 		GetMaxFormat:        e.getMaxFormat, GetBuild: func() uint64 { return GetBuild(&e.options.Environment) }, Node: node,
-		ProvedPosition: provedPosition, IsServiceRestored: options.IsServiceRestored,
+		ProvedPosition: provedPosition, IsServiceRestored: options.IsServiceRestored, PredecessorProcessID: predecessorProcessID,
 	}, snapshot, e.scheduler.Now())
 	if environment.ExposeEvents != nil {
 		environment.ExposeEvents(e.machine.GetEvents)

@@ -54,6 +54,9 @@ func (n *Node) hasUnconfinedFollower(instance string) bool {
 
 // confineIfCrashing runs before the instance's functions can.
 func (n *Node) confineIfCrashing(ctx context.Context, started *instance, opened *engine.Engine) (isConfined bool, err error) {
+	if err := n.withdrawEarlierCrashes(ctx, started, opened); err != nil {
+		return false, err
+	}
 	var hasCulprit bool
 	if err := opened.Read(ctx, func(machine *protocol.Machine) {
 		hasCulprit = machine.HasCrashCulprit()

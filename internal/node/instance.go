@@ -65,6 +65,8 @@ type execution struct {
 	// hasPresumedCrash says that the takeover has taken its closed connections for a crash. isWithdrawingCrash delays
 	// the handover, which the predecessor's return causes too.
 	hasPresumedCrash, isWithdrawingCrash bool
+	// earlierCrashes holds the processes that earlier takeovers have presumed to have crashed, and that have not reported since.
+	earlierCrashes []uint64
 	// postponementEnd is the time until which a fault causes the postponed announcement, or 0.
 	postponementEnd time.Duration
 	// lastQuorumTime is when the group last had a quorum.
@@ -178,7 +180,7 @@ func (n *Node) reconcileInstance(current *instance) {
 	}
 	switch {
 	case current.writer != nil:
-		n.withdrawCrashOfLivePredecessor(current)
+		n.withdrawCrashesOfLiveProcesses(current)
 		n.superviseLeadership(current)
 	case current.engine != nil || !canRun || current.isRecovering:
 	case n.isPinned() && n.getReplicaFailure(current.name) != nil:

@@ -11,9 +11,15 @@ import (
 // accountForLastExit is part of Start.
 func (m *Machine) accountForLastExit() {
 	meta, tasks := m.editMeta(), m.listTasks()
+	if meta.Running || meta.UncleanExits > 0 || len(meta.PresumedCrashes) > 0 { // A deposed leader leaves its counts behind.
+		m.armTimer(&m.scheduler.stableTimer, scheduler.StableUptime, timerFunc(func(m *Machine) {
+			stable := m.editMeta()
+			stable.UncleanExits, stable.PresumedCrashes = 0, nil
+		}))
+	}
 	if meta.Running {
-		m.armTimer(&m.scheduler.stableTimer, scheduler.StableUptime, timerFunc(func(m *Machine) { m.editMeta().UncleanExits = 0 }))
 		m.saveCrashBaseline(tasks)
+		m.recordPresumedCrash()
 		m.attributeCrash(tasks)
 		m.delayCrashCandidates(tasks)
 		return

@@ -61,6 +61,8 @@ type Options struct {
 	IsServiceRestored bool
 	// Node names the node that supplies the directory. It is empty for a single copy, which no other node ever runs.
 	Node string
+	// PredecessorProcessID is the process that ran a replicated instance before, or 0 if that is unknown.
+	PredecessorProcessID uint64
 	// GetMaxFormat is asked in each cycle while the database has an earlier format than record.FormatVersion.
 	GetMaxFormat func() int
 	// GetBuild identifies the executable. It is asked only for a call with a SubmitterBuild, and for evicted runs.
@@ -84,6 +86,9 @@ type Machine struct {
 	random    *rand.Rand
 	log       throttledLog
 	events    [eventCount]uint64
+
+	// predecessorProcessID is that of Options.
+	predecessorProcessID uint64
 
 	formatVersion undo.Value[int]
 	getMaxFormat  func() int
@@ -160,6 +165,8 @@ func New(options Options, snapshot record.Snapshot, now base.Instant) *Machine {
 		peers:     map[string]*peer{},
 		sessions:  map[base.Conn]*session{},
 		tracer:    dependencyTracer{Tracer: waitgraph.New(options.Limits.RejectionTimeout)},
+
+		predecessorProcessID: options.PredecessorProcessID,
 	}
 	m.formatVersion, m.getMaxFormat, m.getBuild = undo.NewValue(snapshot.FormatVersion), options.GetMaxFormat, options.GetBuild
 	m.checkSubmittedCalls = options.CheckSubmittedCalls

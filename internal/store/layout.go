@@ -75,8 +75,12 @@ func codeMeta(c *binenc.Coder, meta *record.Meta) {
 	hasWaitBuild := meta.WaitBuild != 0
 	hasRetentionTime, hasBackoffEnd := meta.RetentionTime != 0, meta.BackoffEnd != 0
 	hasRemovedIncarnations := len(meta.RemovedIncarnations) > 0
+	hasPresumedCrashes := len(meta.PresumedCrashes) > 0
 	c.Flags(&meta.Draining, &hasDrainStart, &meta.Shards.IsTracked, &hasSchedules, &hasGaps, &hasAssignment, &hasWaitBuild, &hasRetentionTime,
-		&hasBackoffEnd, &hasRemovedIncarnations)
+		&hasBackoffEnd, &hasRemovedIncarnations, &hasPresumedCrashes)
+	if hasPresumedCrashes {
+		binenc.Slice(c, &meta.PresumedCrashes, binenc.Fixed64)
+	}
 	if hasRemovedIncarnations {
 		binenc.Slice(c, &meta.RemovedIncarnations, func(c *binenc.Coder, removed *record.RemovedIncarnation) {
 			binenc.Fixed64(c, &removed.Incarnation)
