@@ -109,6 +109,18 @@ func (e *Endpoint) Dial(peer, _ string) {
 	})
 }
 
+// DialPeerAddress opens a second stream to the peer of s, which connects node endpoints, on a new link to that node's address.
+// handler receives its events. It returns false, and does nothing, if this node has dialed the link of s.
+func (s *stream) DialPeerAddress(handler base.NetworkHandler) bool {
+	if s.link.conn.IsOutbound() {
+		return false
+	}
+	m := s.endpoint.mux
+	endpoint := &Endpoint{mux: m, name: s.endpoint.name, isInternal: s.endpoint.isInternal, handler: handler, streams: map[*stream]struct{}{}}
+	m.updateFromEndpoint(func(due *events) { m.routeDial(&stream{endpoint: endpoint, peer: s.peer, isOutbound: true, needsNewLink: true}, due) })
+	return true
+}
+
 func (m *Mux) forgetDial(s *stream) {
 	if dials := m.dials[s.peer]; dials[s.endpoint.name] == s {
 		if delete(dials, s.endpoint.name); len(dials) == 0 {
@@ -163,6 +175,8 @@ func (m *Mux) routeDial(s *stream, due *events) {
 	var l *link
 	if err == nil && isDirect {
 		l, err = m.dialLink(key, service)
+	} else if err == nil && s.needsNewLink {
+		l, err = m.dialLink(linkKey{cmp.Or(m.addresses[key.target], key.target), key.isInternal}, service)
 	} else if err == nil {
 		l, err = m.getLink(key, service)
 	}

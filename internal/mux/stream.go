@@ -18,6 +18,8 @@ type stream struct {
 	generation int
 	peer       string
 	isOutbound bool
+	// needsNewLink says that the dial must reach the process that now listens at the peer's address.
+	needsNewLink bool
 	// link and id change when a dial is redirected, and are constant once the stream is open.
 	link *link
 	id   uint64

@@ -24,17 +24,24 @@ func (n *Node) tickHandshake(l *link) {
 	}
 }
 
-// handleFirstFrame accepts the last hello in frame that has a supported version.
 func (n *Node) handleFirstFrame(l *link, frame []byte) error {
 	if len(frame) == 0 || messageKind(frame[0]) != kindHello { // The hello was lost.
 		n.closeLink(l)
 		return nil
 	}
+	accepted, err := n.decodeHello(frame)
+	if err == nil {
+		n.handleHello(l, accepted)
+	}
+	return err
+}
+
+// decodeHello returns the last hello in frame that has a supported version.
+func (n *Node) decodeHello(frame []byte) (accepted hello, err error) {
 	var m message
-	var accepted hello
 	for decoder := binenc.NewFrameDecoder(frame); len(decoder.Buffer()) > 0 && m.Hello.Version < protocolVersion; {
 		if err := decodeMessage(&decoder, &m, oldestProtocolVersion); err != nil {
-			return err
+			return hello{}, err
 		}
 		if oldestProtocolVersion <= m.Hello.Version && m.Hello.Version <= protocolVersion {
 			accepted = m.Hello
@@ -42,13 +49,12 @@ func (n *Node) handleFirstFrame(l *link, frame []byte) error {
 	}
 	switch {
 	case accepted.Version == 0:
-		return base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has versions %d to %d",
+		return hello{}, base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has versions %d to %d",
 			m.Hello.Version, oldestProtocolVersion, protocolVersion)
 	case accepted.Service != n.options.Service || accepted.ProcessID == 0:
-		return base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", accepted.Service, n.options.Service)
+		return hello{}, base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", accepted.Service, n.options.Service)
 	}
-	n.handleHello(l, accepted)
-	return nil
+	return accepted, nil
 }
 
 func (n *Node) handleHello(l *link, received hello) {
@@ -57,6 +63,7 @@ func (n *Node) handleHello(l *link, received hello) {
 		if n.clock-p.heardAt <= n.getTimeouts(p).silence {
 			n.send(p, &message{Kind: kindPing}) // If the peer has restarted, this breaks the old connection.
 			n.closeLink(l)
+			n.probeAddress(p.outbound)
 			return
 		}
 		n.disconnectPeer(p)

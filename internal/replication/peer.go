@@ -12,7 +12,8 @@ import (
 //
 // Both nodes dial, and both then send on the connection that the lower name has dialed, so that TCP's
 // acknowledgements ride on replies. The outbound connection reaches the process at the peer's address. While it is
-// open, connections from any other process of that name, which can only be a clone, are refused.
+// open, connections from any other process of that name, which can only be a clone, are refused. See addressProbe for
+// a network that does not ensure that.
 type peer struct {
 	name string
 	// outbound and inbound are nil until their hello has arrived.
@@ -45,6 +46,8 @@ type link struct {
 	// processID is 0 until the hello has arrived.
 	processID uint64
 	openedAt  time.Duration
+	// isProbed says that an addressProbe is comparing the process, or has confirmed it.
+	isProbed bool
 }
 
 func (p *peer) isConnected() bool { return p.outbound != nil || p.inbound != nil }
