@@ -12,6 +12,6 @@
 
 **Cost.** One commit before such a handover.
 
-**Remains.** The crash stays counted if the new leader stops before it hears the old one.
+**Incomplete.** The crash stayed counted if the new leader stopped before it heard the old one; see [repeated resets](bug-repeated-resets-stall-failover.md).
 
 **Test.** `TestConnectionResetsAreNoCrashes`.

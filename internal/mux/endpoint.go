@@ -117,7 +117,8 @@ func (s *stream) DialPeerAddress(handler base.NetworkHandler) bool {
 	}
 	m := s.endpoint.mux
 	endpoint := &Endpoint{mux: m, name: s.endpoint.name, isInternal: s.endpoint.isInternal, handler: handler, streams: map[*stream]struct{}{}}
-	m.updateFromEndpoint(func(due *events) { m.routeDial(&stream{endpoint: endpoint, peer: s.peer, isOutbound: true, needsNewLink: true}, due) })
+	dial := &stream{endpoint: endpoint, peer: s.peer, isOutbound: true, needsNewLink: true}
+	m.updateFromEndpoint(func(due *events) { m.routeDial(dial, due) })
 	return true
 }
 
@@ -173,11 +174,13 @@ func (m *Mux) routeDial(s *stream, due *events) {
 	}
 	isDirect := m.shouldDialDirectly(s, key)
 	var l *link
-	if err == nil && isDirect {
+	switch {
+	case err != nil:
+	case isDirect:
 		l, err = m.dialLink(key, service)
-	} else if err == nil && s.needsNewLink {
+	case s.needsNewLink:
 		l, err = m.dialLink(linkKey{cmp.Or(m.addresses[key.target], key.target), key.isInternal}, service)
-	} else if err == nil {
+	default:
 		l, err = m.getLink(key, service)
 	}
 	if err != nil {

@@ -37,7 +37,8 @@ func (n *Node) withdrawCrashesOfLiveProcesses(running *instance) {
 // heard their predecessors.
 func (n *Node) withdrawEarlierCrashes(ctx context.Context, started *instance, opened *engine.Engine) error {
 	var presumedCrashes, liveProcessIDs []uint64
-	if err := opened.Read(ctx, func(machine *protocol.Machine) { presumedCrashes = machine.ListPresumedCrashes() }); err != nil || len(presumedCrashes) == 0 {
+	err := opened.Read(ctx, func(machine *protocol.Machine) { presumedCrashes = machine.ListPresumedCrashes() })
+	if err != nil || len(presumedCrashes) == 0 {
 		return err
 	}
 	n.update(func() {

@@ -38,7 +38,7 @@ func (m *Machine) recordPresumedCrash() {
 // WithdrawEarlierCrashes removes the evidence that earlier leaders have recorded for an exit of one of liveProcessIDs.
 // The counts from before those exits are not stored, so each exit lowers every count by one.
 func (m *Machine) WithdrawEarlierCrashes(liveProcessIDs []uint64) {
-	remaining := slices.DeleteFunc(slices.Clone(m.meta.PresumedCrashes), func(processID uint64) bool { return slices.Contains(liveProcessIDs, processID) })
+	remaining := slices.DeleteFunc(m.ListPresumedCrashes(), func(processID uint64) bool { return slices.Contains(liveProcessIDs, processID) })
 	withdrawnCount := len(m.meta.PresumedCrashes) - len(remaining)
 	if withdrawnCount == 0 {
 		return
