@@ -7,6 +7,6 @@
 - **Failed attempt:** The run waited for its caller until the whole timeout had passed again. The script then passed, but
   `TestCalleeEnforcesDeadlineWhileCallerIsStopped` failed: after real downtime, the run no longer ended while its caller was down.
 - **Review:** The two cannot be told apart in the test's history. A step of the followers' clocks just before the leader dies looks like a pause of
-  their hosts, and the only other witness, the caller, is down. A constant offset could be measured beforehand, which was
-  [not attempted](bug-caller-failover-expires-pending-call.md).
+  their hosts, and the only other witness, the caller, is down. A constant offset could be measured beforehand. That was not attempted for a callee,
+  and [ran a call after its deadline](bug-caller-failover-expires-pending-call.md) at a caller.
 - **Test:** `testdata/bugs/remaining/callee-clock-expires-run-without-caller`, which is expected to fail.

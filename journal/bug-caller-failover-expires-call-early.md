@@ -9,4 +9,6 @@
   wall clocks cannot show which is wrong.
 - **Second attempt:** 050e0308 let the caller ask a callee that had not restarted for the remaining time, and passed the script. It was undone too, because two
   [calls charged after their deadline](bug-expiry-report-lets-call-outlive-timeout.md), and one earlier step of the callee's clock disabled it. An early end has no effect, so it is the lesser harm.
+- **Third attempt:** The new leader shifted deadlines by an offset that it had measured beforehand. That covered a constant offset, but not the script's step, and
+  [ran a call after its deadline](bug-caller-failover-expires-pending-call.md). It was not kept.
 - **Test:** `testdata/bugs/remaining/caller-failover-expires-call-early`, which is expected to fail.

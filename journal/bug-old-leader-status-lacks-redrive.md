@@ -4,8 +4,12 @@
 - **Symptom:** `Status.RedrivenAs` is empty for a call that was re-driven. It happens at other nodes while a 0579392 node runs the instance. Ask that
   node, or finish the upgrade.
 - **Cause:** The old leader's response has no such field.
-- **Fix:** Open; this is an argument, not an attempt. No request between nodes makes 0579392 return the field, and the asking node need not have a
+- **Fix:** Open. No request between nodes makes 0579392 return the field, and the asking node need not have a
   replica. Refusing the status of every failed call during the upgrade would hide its state too.
 - **Review:** The old leader's response is the same with and without a re-drive, so only a refusal could be exact, and it would fail `GetStatus` for every
-  failed call in a plain upgrade. A node with a replica could read the field locally, which was not attempted, and would leave the other nodes.
+  failed call in a plain upgrade.
+- **Failed attempts:** In a prototype of 29 lines, a node read the field from its own replica after such a response about a failed or cancelled call. The script passed.
+  But a follower applies commits later: 20 of 20 reads directly after a re-drive still lacked the field. With `Reader.WaitUntilCurrent` before the read, 0 of 20 did,
+  and each took 1.9 to 2.0 s, against at most 26 ms. In a plain upgrade, that would delay each forwarded status of a failed or cancelled call, and each wait for one.
+  Neither helps a node without a replica, and neither was kept.
 - **Test:** `testdata/bugs/remaining/old-leader-status-lacks-redrive`, which is expected to fail.
