@@ -247,20 +247,20 @@ func TestTransactionFunctionCannotUseOtherInstances(t *testing.T) {
 		errs := map[string]error{}
 		otherKernel, err := s.nodes[1].GetKernel(s.ctx)
 		require.NoError(t, err)
-		var useOtherInstances callkernel.TxFunc = func(ctx context.Context, _ *callkernel.Tx) error {
-			ctx = []context.Context{ctx, s.ctx}[index%2]
-			_, errs["Submit"] = charge.Submit(ctx, node, key, 1)
-			_, errs["Cancel"] = node.Cancel(ctx, id)
-			_, errs["GetStatus"] = node.GetStatus(ctx, id)
-			_, errs["RunAt"] = callkernel.NewQuery[int, int]("payments", "count").RunAt(ctx, node, key, 1)
-			errs["Signal.Submit"] = callkernel.NewSignal[int]("approval").Submit(ctx, node, id, key, 1)
-			errs["Update"] = otherKernel.Update(ctx, insertCharge)
-			return nil
-		}
 		s.waitUntil("the function has run", func() bool { // A slow sync can move the instance.
 			k, err := node.GetKernel(s.ctx)
 			require.NoError(t, err)
-			if err = k.Update(s.ctx, useOtherInstances); !errors.Is(err, callkernel.ErrMoved) && !errors.Is(err, callkernel.ErrCommitUnknown) {
+			err = k.Update(s.ctx, func(ctx context.Context, _ *callkernel.Tx) error {
+				ctx = []context.Context{ctx, s.ctx}[index%2]
+				_, errs["Submit"] = charge.Submit(ctx, node, key, 1)
+				_, errs["Cancel"] = node.Cancel(ctx, id)
+				_, errs["GetStatus"] = node.GetStatus(ctx, id)
+				_, errs["RunAt"] = callkernel.NewQuery[int, int]("payments", "count").RunAt(ctx, node, key, 1)
+				errs["Signal.Submit"] = callkernel.NewSignal[int]("approval").Submit(ctx, node, id, key, 1)
+				errs["Update"] = otherKernel.Update(ctx, insertCharge)
+				return nil
+			})
+			if !errors.Is(err, callkernel.ErrMoved) && !errors.Is(err, callkernel.ErrCommitUnknown) {
 				require.NoError(t, err)
 			}
 			return err == nil
