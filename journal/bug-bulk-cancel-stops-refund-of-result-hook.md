@@ -5,5 +5,5 @@
 - **Cause:** The filter skipped only the calls of `OnCompensate` and `OnAbort`.
 - **Fix:** It also skips, and counts, the calls that `OnResult` makes for a call with a cancel request. The cancel of a deadline does not count, since a fallback usually follows it.
 - **Cost:** One flag in format 7. The kernel cannot tell a refund from a replacement, so that needs its id too.
-- **Limit:** The calls of the refund's own handler and hook are not marked. The first version passed the mark on, which also hid a polling loop.
+- **Limit:** The calls of the refund's own handler are not marked, and those of its hook [only if it is not done](bug-filter-cancels-second-refund.md). The first version passed the mark on, which also hid a polling loop.
 - **Test:** `TestCancelByFilterSkipsCallFromResultHookOfCancelledCall` fails without the fix.

@@ -9,5 +9,5 @@
   - While a call is held back, so are the running calls of its method, whose slots it would take.
 - **Cost:** One call id in such a call and in its forwarded request. The command looks each unselected submitter up. It skips a submitted call, with exit code 1,
   if the selected submitter does not end or a submitter cannot be read, even if that does not wait for it.
-- **Limit:** The link needs format 7. A handler that waits for a call that another has made is not linked to it; that was not attempted, and `docs/cli.md` has the advice.
+- **Limit:** The link needs format 7. A handler that waits for a call that another has made is not linked to it; that [is open](bug-bulk-cancel-precedes-unlinked-waiter.md).
 - **Test:** `TestCancelOfHandlerAndSubmittedCallStartsNoWork`, `TestCancelPlanOrdersSubmittedCalls` and `testdata/bugs/remaining/filter-cancel-precedes-waiting-handler` fail without the fix.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // listBatches splits ready, which is newest first, into the batches that are cancelled one after another. The successors in a queue
@@ -18,10 +19,21 @@ func (p *cancelPlan) listBatches(ready []*plannedCall) [][]*plannedCall {
 		}
 	}
 	if !p.keepsOrder {
-		waiting := slices.DeleteFunc(slices.Clone(others), (*plannedCall).isRunning)
-		return [][]*plannedCall{first, waiting, slices.DeleteFunc(others, (*plannedCall).mayTakeSlot)}
+		hasSlotWaiter := map[string]bool{}
+		for _, call := range others {
+			hasSlotWaiter[call.Method] = hasSlotWaiter[call.Method] || call.mayTakeSlot()
+		}
+		var earlier, slotHolders []*plannedCall
+		for _, call := range others {
+			if call.isRunning() && hasSlotWaiter[call.Method] {
+				slotHolders = append(slotHolders, call)
+			} else {
+				earlier = append(earlier, call)
+			}
+		}
+		return [][]*plannedCall{first, earlier, slotHolders}
 	}
-	sortBySelection(others)
+	p.sortBySelection(others)
 	batches := [][]*plannedCall{first}
 	for _, methodCalls := range splitConsecutiveCalls(others, func(call *plannedCall) string { return call.Method }) {
 		batches = append(batches, listMethodBatches(methodCalls)...)
@@ -29,20 +41,37 @@ func (p *cancelPlan) listBatches(ready []*plannedCall) [][]*plannedCall {
 	return batches
 }
 
-// sortBySelection restores the operator's order, except that no call that may take a slot follows the first running call of its method.
-func sortBySelection(calls []*plannedCall) {
+// sortBySelection restores the operator's order, except that no call that may take a slot follows a running call of its method.
+// The operator can have put a handler before a call for which it waits, and to which no record links it. So the running calls move back
+// if their service has made none of the unlinked calls. Otherwise the waiting calls move forward.
+func (p *cancelPlan) sortBySelection(calls []*plannedCall) {
 	slices.SortFunc(calls, func(a, b *plannedCall) int { return cmp.Compare(a.selectionIndex, b.selectionIndex) })
-	firstRunningIndexes := map[string]int{}
+	servicesByInstance := map[string]string{}
+	for _, target := range p.known {
+		servicesByInstance[target.Name] = target.Service
+	}
+	firstRunningIndexes, lastWaitingIndexes, hasUnlinkedCall := map[string]int{}, map[string]int{}, map[string]bool{}
 	for _, call := range slices.Backward(calls) {
 		if call.isRunning() {
 			firstRunningIndexes[call.Method] = call.selectionIndex
+		} else if call.mayTakeSlot() {
+			lastWaitingIndexes[call.Method] = max(lastWaitingIndexes[call.Method], call.selectionIndex)
+		}
+		if call.parentID.IsZero() {
+			hasUnlinkedCall[servicesByInstance[call.Instance]] = true
 		}
 	}
 	getIndex := func(call *plannedCall) int {
-		if index, hasRunningCall := firstRunningIndexes[call.Method]; hasRunningCall && call.mayTakeSlot() {
+		service, _, _ := strings.Cut(call.Method, ".")
+		mayAwaitCall := hasUnlinkedCall[service] || hasUnlinkedCall[""] // The service of an instance can be unknown.
+		switch index, hasRunningCall := firstRunningIndexes[call.Method]; {
+		case mayAwaitCall && hasRunningCall && call.mayTakeSlot():
 			return min(index, call.selectionIndex)
+		case !mayAwaitCall && call.isRunning():
+			return max(lastWaitingIndexes[call.Method], call.selectionIndex)
+		default:
+			return call.selectionIndex
 		}
-		return call.selectionIndex
 	}
 	slices.SortStableFunc(calls, func(a, b *plannedCall) int { return cmp.Compare(getIndex(a), getIndex(b)) })
 }

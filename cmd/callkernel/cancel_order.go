@@ -17,7 +17,7 @@ import (
 // so a child waits until its selected ancestors have ended. The cancel of an ordered call binds its successor, so that goes first.
 // The cancel of a running call frees a concurrency slot, so the calls of its method that wait for one go first.
 //
-// A handler can also wait for a call that it has submitted, which therefore counts as its detached child.
+// A handler can also wait for a call that it has submitted, which therefore counts as its detached child. See unlinkSuccessors for exceptions.
 
 // ancestorPollInterval separates the lookups of ancestors whose cancel is undecided.
 const ancestorPollInterval = 50 * time.Millisecond
@@ -38,9 +38,9 @@ type plannedCall struct {
 	// isParentKnown is false until a lookup has found an ancestor, or a call that an earlier release has listed.
 	isParentKnown bool
 	// hasEnded can be newer than State. It is also set if no known instance stores the call.
-	hasEnded                                    bool
-	isSelected, isBound, isDetached, isAncestor bool
-	isSubmitted, isDelayed                      bool
+	hasEnded                        bool
+	isSelected, isBound, isDetached bool
+	isSubmitted, isDelayed          bool
 }
 
 func newPlannedCall(call *adminapi.Record) *plannedCall {
@@ -74,6 +74,12 @@ func (c *plannedCall) isRunning() bool { return c.isBound && c.State == base.Sta
 // mayTakeSlot reports whether the call may start as soon as a running call of its method has ended.
 func (c *plannedCall) mayTakeSlot() bool { return !c.isRunning() && !c.isDelayed }
 
+// isQueued reports whether the call may wait for a predecessor with its ordering key.
+func (c *plannedCall) isQueued() bool { return c.queue != orderingQueue{} && !c.isBound }
+
+// mayStart reports whether the end of another call can start this one.
+func (c *plannedCall) mayStart() bool { return c.isQueued() || c.mayTakeSlot() }
+
 // cancelPlan sends the cancel requests of one command.
 type cancelPlan struct {
 	*session
@@ -100,6 +106,9 @@ func (p *cancelPlan) cancelCalls(ctx context.Context) {
 	slices.SortFunc(remaining, func(a, b *plannedCall) int { return cmp.Compare(b.CallID.Counter, a.CallID.Counter) })
 	for progressTime := time.Now(); len(remaining) > 0; {
 		isLastPass := time.Since(progressTime) > p.timeout/2 || ctx.Err() != nil
+		if isLastPass {
+			p.unlinkSuccessors(ctx, remaining, true)
+		}
 		ready, awaitedIDs := p.listReadyCalls(remaining, isLastPass)
 		for _, batch := range p.listBatches(ready) {
 			p.sendRequests(ctx, batch)
@@ -150,25 +159,64 @@ func (p *cancelPlan) findAncestors(ctx context.Context) {
 		unknownIDs = p.addParent(unknownIDs, call)
 	}
 	p.refreshCalls(ctx, unknownIDs)
-	p.unlinkSuccessors(ctx)
+	p.unlinkSuccessors(ctx, p.selectedCalls, false)
 }
 
-// unlinkSuccessors clears parentID of each selected call that the cancel of its submitter would start, by freeing an ordering key or a
-// concurrency slot. A submitter that waits for the call has left it a slot already.
-func (p *cancelPlan) unlinkSuccessors(ctx context.Context) {
-	callsByMethod := map[string][]*plannedCall{}
-	for _, call := range p.selectedCalls {
-		switch submitter := p.callsByID[call.parentID]; {
-		case !call.isSubmitted:
-		case call.queue != orderingQueue{} && call.queue == submitter.queue:
-			call.parentID = base.CallID{}
-		case call.Method == submitter.Method && call.mayTakeSlot():
-			callsByMethod[call.Method] = append(callsByMethod[call.Method], call)
+// resourceSet has the ordering keys and concurrency slots that some calls hold.
+type resourceSet struct {
+	queues  map[orderingQueue]bool
+	methods map[string]bool
+}
+
+func newResourceSet() resourceSet { return resourceSet{map[orderingQueue]bool{}, map[string]bool{}} }
+
+func (s resourceSet) addHolder(call *plannedCall) {
+	s.queues[call.queue], s.methods[call.Method] = true, true
+}
+
+// mayBlock reports whether call may wait for a resource in s.
+func (s resourceSet) mayBlock(call *plannedCall) bool {
+	if call.isQueued() {
+		return s.queues[call.queue]
+	}
+	return call.mayTakeSlot() && s.methods[call.Method]
+}
+
+// unlinkSuccessors clears parentID of each submitted one of calls that would start while it is held back, because the command cannot delay
+// the release of its ordering key or its slot. If that is due to an ancestor or to the last pass, a call whose submitter waits for it stays
+// linked. Other calls stay linked without that check, since a handler that restarts after a failover has yet to repeat its wait.
+func (p *cancelPlan) unlinkSuccessors(ctx context.Context, calls []*plannedCall, isLastPass bool) {
+	childResources, ancestorResources := newResourceSet(), newResourceSet()
+	var heldCalls []*plannedCall
+	for _, call := range calls {
+		if ancestor, _ := p.findUndecidedAncestor(call); ancestor == nil || call.hasEnded {
+			continue
+		}
+		if !call.isDetached && call.isBound && (call.isRunning() || call.queue != orderingQueue{}) {
+			childResources.addHolder(call) // The cancel of its parent ends it.
+		}
+		if !call.mayStart() {
+			continue
+		}
+		for ancestor := p.callsByID[call.parentID]; ancestor != nil; ancestor = p.callsByID[ancestor.parentID] {
+			ancestorResources.addHolder(ancestor)
+		}
+		if call.isSubmitted && p.callsByID[call.parentID] != nil && p.callsByID[call.parentID].isParentKnown {
+			heldCalls = append(heldCalls, call)
 		}
 	}
-	for method, calls := range callsByMethod {
+	callsBySubmitterMethod := map[string][]*plannedCall{}
+	for _, call := range heldCalls {
+		switch submitter := p.callsByID[call.parentID]; {
+		case childResources.mayBlock(call) || call.isQueued() && call.queue == submitter.queue:
+			call.parentID = base.CallID{}
+		case ancestorResources.mayBlock(call) || isLastPass:
+			callsBySubmitterMethod[submitter.Method] = append(callsBySubmitterMethod[submitter.Method], call)
+		}
+	}
+	for method, submittedCalls := range callsBySubmitterMethod {
 		isAwaited, failures := p.listAwaitedCalls(ctx, method)
-		for _, call := range calls {
+		for _, call := range submittedCalls {
 			if !isAwaited[call.CallID] && !hasFailure(failures, p.callsByID[call.parentID].callee) {
 				call.parentID = base.CallID{}
 			}
@@ -192,7 +240,7 @@ func (p *cancelPlan) listAwaitedCalls(ctx context.Context, method string) (isAwa
 	return isAwaited, adminapi.ListFailures(replies)
 }
 
-// addParent marks the parent of call as an ancestor, and appends its id to unknownIDs if it is new in callsByID.
+// addParent appends the id of the parent of call to unknownIDs if it is new in callsByID.
 func (p *cancelPlan) addParent(unknownIDs []base.CallID, call *plannedCall) []base.CallID {
 	if call.parentID.IsZero() {
 		return unknownIDs
@@ -201,7 +249,6 @@ func (p *cancelPlan) addParent(unknownIDs []base.CallID, call *plannedCall) []ba
 		p.callsByID[call.parentID] = &plannedCall{CancelResult: adminapi.CancelResult{CallID: call.parentID}}
 		unknownIDs = append(unknownIDs, call.parentID)
 	}
-	p.callsByID[call.parentID].isAncestor = true
 	return unknownIDs
 }
 
@@ -229,23 +276,29 @@ func (p *cancelPlan) refreshCalls(ctx context.Context, ids []base.CallID) (final
 }
 
 // listReadyCalls returns those of remaining, which is newest first, that can be cancelled now, and the ancestors for which the others wait.
-// Before the last pass, the calls whose cancel would start a waiting one wait too, unless another call could wait for them.
+// Before the last pass, the calls whose cancel would start a waiting one wait too, unless a call that may start waits for their end.
 func (p *cancelPlan) listReadyCalls(remaining []*plannedCall, isLastPass bool) (ready []*plannedCall, awaitedIDs []base.CallID) {
 	isAwaited, hasWaitingCall := map[base.CallID]bool{}, map[orderingQueue]bool{}
-	hasSlotWaiter := map[string]bool{}
+	hasSlotWaiter, isExempt := map[string]bool{}, map[*plannedCall]bool{}
+	for _, call := range remaining {
+		if ancestor, _ := p.findUndecidedAncestor(call); !call.hasEnded && call.mayStart() {
+			isExempt[ancestor] = true
+		}
+	}
 	for _, call := range remaining {
 		ancestor, _ := p.findUndecidedAncestor(call)
 		switch {
 		case !call.hasEnded && ancestor != nil:
-			isAwaited[ancestor.CallID], hasWaitingCall[call.queue] = true, call.queue != orderingQueue{}
-		case !hasWaitingCall[call.queue] || call.isAncestor || isLastPass:
+			isAwaited[ancestor.CallID] = true
+			hasWaitingCall[call.queue] = hasWaitingCall[call.queue] || call.isQueued()
+		case !hasWaitingCall[call.queue] || isExempt[call] || isLastPass:
 			ready = append(ready, call)
 			continue
 		}
 		hasSlotWaiter[call.Method] = hasSlotWaiter[call.Method] || call.mayTakeSlot()
 	}
 	ready = slices.DeleteFunc(ready, func(call *plannedCall) bool {
-		return hasSlotWaiter[call.Method] && call.isRunning() && !call.isAncestor && !isLastPass
+		return hasSlotWaiter[call.Method] && call.isRunning() && !isExempt[call] && !isLastPass
 	})
 	return ready, slices.Collect(maps.Keys(isAwaited))
 }

@@ -212,6 +212,71 @@ func (i runListInspector) ListRecords(context.Context, adminapi.Filter) (adminap
 	return adminapi.Page{Records: i.runs}, nil
 }
 
+// newSessionWithAwaitedCalls returns a session in which a handler of booking-1 waits for ids.
+func newSessionWithAwaitedCalls(ids ...callkernel.CallID) *session {
+	inspector := runListInspector{runs: []adminapi.Record{{AwaitedCalls: ids}}}
+	return &session{known: adminapi.Fleet{{Name: "booking-1", Service: "booking", Inspector: inspector}}}
+}
+
+// newPlannedCalls gives calls the counters from 1 upwards, and returns them oldest first.
+func newPlannedCalls(calls ...adminapi.Record) (plannedCalls []*plannedCall) {
+	for index, call := range calls {
+		call.CallID, call.IsRoot = callkernel.CallID{Epoch: 1, Counter: base.RecordID(index + 1)}, call.Parent.IsZero()
+		plannedCalls = append(plannedCalls, newPlannedCall(&call))
+	}
+	return plannedCalls
+}
+
+func TestCancelPlanStartsNoSubmittedSuccessor(t *testing.T) {
+	t.Parallel()
+	bookingID, holdID := callkernel.CallID{Epoch: 1, Counter: 1}, callkernel.CallID{Epoch: 1, Counter: 2}
+	chargeID := callkernel.CallID{Epoch: 1, Counter: 3}
+	for name, test := range map[string]struct {
+		holdParent      callkernel.CallID
+		awaitedIDs      []callkernel.CallID
+		isLastPass      bool
+		expectedIndexes []int
+	}{
+		"unawaited":                {expectedIndexes: []int{0}},
+		"unawaited, last pass":     {isLastPass: true, expectedIndexes: []int{2, 1, 0}},
+		"awaited":                  {awaitedIDs: []callkernel.CallID{chargeID}, expectedIndexes: []int{0}},
+		"awaited, follows a child": {holdParent: bookingID, awaitedIDs: []callkernel.CallID{chargeID}, expectedIndexes: []int{2, 0}},
+	} {
+		for _, orderingKey := range []string{"customer", ""} { // Without a key, the call waits for a slot.
+			calls := newPlannedCalls(
+				adminapi.Record{Method: "booking.trip", State: callkernel.StateRunning, Bound: true},
+				adminapi.Record{Method: "payments.charge", State: callkernel.StateRunning, Bound: true, OrderingKey: orderingKey, Parent: test.holdParent},
+				adminapi.Record{Method: "payments.charge", State: callkernel.StatePending, OrderingKey: orderingKey, Submitter: bookingID},
+				adminapi.Record{Method: "payments.audit", State: callkernel.StateRunning, Bound: true, Parent: holdID},
+			)
+			plan := &cancelPlan{session: newSessionWithAwaitedCalls(test.awaitedIDs...), selectedCalls: calls}
+			plan.findAncestors(t.Context())
+			plan.unlinkSuccessors(t.Context(), calls, test.isLastPass)
+			ready, _ := plan.listReadyCalls([]*plannedCall{calls[3], calls[2], calls[1], calls[0]}, test.isLastPass)
+			var indexes []int
+			for _, call := range slices.Concat(plan.listBatches(ready)...) {
+				indexes = append(indexes, call.selectionIndex)
+			}
+			require.Equal(t, test.expectedIndexes, indexes, "%s, orderingKey=%q", name, orderingKey)
+		}
+	}
+}
+
+func TestCancelPlanKeepsHandlersBeforeUnlinkedCalls(t *testing.T) {
+	t.Parallel()
+	calls := newPlannedCalls(
+		adminapi.Record{Instance: "booking-1", Method: "booking.trip", State: callkernel.StateRunning, Bound: true},
+		adminapi.Record{Instance: "booking-1", Method: "payments.charge", State: callkernel.StateRunning, Bound: true},
+		adminapi.Record{Instance: "booking-1", Method: "booking.trip", State: callkernel.StateRunning, Bound: true},
+		adminapi.Record{Instance: "booking-1", Method: "payments.charge", State: callkernel.StatePending, Bound: true},
+	)
+	plan := &cancelPlan{session: newSessionWithAwaitedCalls(), selectedCalls: calls, keepsOrder: true}
+	plan.findAncestors(t.Context())
+	require.Equal(t, []*plannedCall{calls[0], calls[2], calls[3], calls[1]}, slices.Concat(plan.listBatches(calls)...))
+	plan.keepsOrder = false
+	require.Equal(t, []*plannedCall{calls[0], calls[2], calls[3], calls[1]}, slices.Concat(plan.listBatches(calls)...))
+}
+
 func TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod(t *testing.T) {
 	t.Parallel()
 	handler := adminapi.Record{
@@ -219,13 +284,12 @@ func TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod(t *testing.T) {
 	}
 	awaited := adminapi.Record{CallID: callkernel.CallID{Epoch: 1, Counter: 2}, Method: handler.Method, Submitter: handler.CallID, IsRoot: true}
 	other := adminapi.Record{CallID: callkernel.CallID{Epoch: 1, Counter: 3}, Method: handler.Method, Submitter: handler.CallID, IsRoot: true}
-	inspector := runListInspector{runs: []adminapi.Record{{AwaitedCalls: []callkernel.CallID{awaited.CallID}}}}
 	calls := []*plannedCall{newPlannedCall(&other), newPlannedCall(&handler), newPlannedCall(&awaited)}
-	plan := &cancelPlan{session: &session{known: adminapi.Fleet{{Name: "booking-1", Inspector: inspector}}}, selectedCalls: calls}
+	plan := &cancelPlan{session: newSessionWithAwaitedCalls(awaited.CallID), selectedCalls: calls}
 	plan.findAncestors(t.Context())
 	ready, _ := plan.listReadyCalls(calls, false)
 	require.Equal(t, calls[:2], ready)
-	require.Equal(t, [][]*plannedCall{calls[:1], {}, calls[1:2]}, plan.listBatches(ready))
+	require.Equal(t, [][]*plannedCall{calls[:1], calls[1:2], nil}, plan.listBatches(ready))
 }
 
 // startSubmitters starts a deployment in which a trip makes a call that is no child, and reports its id as progress. For the request

@@ -55,3 +55,43 @@ func TestCancelByFilterSkipsCallFromResultHookOfCancelledCall(t *testing.T) {
 	d.runCLI(0, "cancel", refundIDs[0].String())
 	d.web.WaitForState(refundIDs[0], callkernel.StateCancelled)
 }
+
+func TestCancelByFilterSkipsRepeatOfFailedRefund(t *testing.T) {
+	t.Parallel()
+	d, creditMethod := newDeployment(t, "web-1", "booking-1", "payments-1"), callkernel.NewMethod[string, string]("payments", "credit")
+	d.web, d.payments = d.Nodes[0], d.Nodes[2]
+	d.payments.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		creditMethod.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, request string) (string, error) {
+			if request == "fail" {
+				return "", callkernel.Permanent(callkernel.NewError("provider_down", "the provider is down"))
+			}
+			return "", nil
+		})
+	}
+	d.web.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		bookMethod.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result callkernel.Result[string, string]) error {
+			_, err := creditMethod.Call(ctx, tx, result.Request)
+			return err
+		})
+		creditMethod.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result callkernel.Result[string, string]) error {
+			if result.Request == "repeat" {
+				return nil
+			}
+			_, err := creditMethod.Call(ctx, tx, "repeat", callkernel.WithDelay(time.Hour), callkernel.WithRoutingKey(result.Request))
+			return err
+		})
+	}
+	d.Start()
+	for request, isCancelExpected := range map[string]bool{"fail": false, "succeed": true} {
+		d.runCLI(0, "cancel", kerneltest.Call(d.web, bookMethod, request, callkernel.WithDelay(time.Hour)).String())
+		var repeatIDs []callkernel.CallID
+		kerneltest.WaitUntil(t, "the repeat is stored", func() bool {
+			repeatIDs = d.listCallIDs("--routing-key=" + request)
+			return len(repeatIDs) > 0
+		})
+		d.runCLI(0, "cancel", "--state=open", "--yes")
+		require.Equal(t, isCancelExpected, d.web.GetStatus(repeatIDs[0]).CancelRequested, request)
+	}
+}

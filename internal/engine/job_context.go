@@ -51,7 +51,9 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
 		ctx.compensates, ctx.mayRepeat, ctx.originShard = options.Compensates, job.Call.Inherited, job.Call.OriginShard
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
-		ctx.followsCancel = job.Call.CancelCode == base.CodeCancelled
+		// The hook of an unsuccessful refund can repeat it. The hook of a done call can continue a polling loop, which a filter must cancel.
+		mayRepeatRefund := options.FollowsCancel && ctx.kind == protocol.ResultHook && job.Call.State != base.StateDone
+		ctx.followsCancel = job.Call.CancelCode == base.CodeCancelled || mayRepeatRefund
 	}
 	return ctx
 }

@@ -64,7 +64,8 @@ type CallOptions struct {
 	// IsAwaitedByRedrive marks a compensation that OnAbort of a failed run has submitted from another instance. A re-drive of that run
 	// looks it up by its id, also once it is done. It needs DecisionFormat.
 	IsAwaitedByRedrive bool
-	// FollowsCancel marks a call that OnResult has made for a call with a cancel request other than a deadline's.
+	// FollowsCancel marks a call that OnResult has made for a call with a cancel request other than a deadline's,
+	// or for a marked call that is not done.
 	// It can be a refund, so a cancel by filter skips it. It needs DecisionFormat.
 	FollowsCancel bool
 	// Submitter is the call whose long handler has made this one before it returned, and so may wait for it. It is zero in a child and

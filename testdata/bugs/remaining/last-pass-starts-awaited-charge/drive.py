@@ -1,0 +1,20 @@
+"""A booking has called DisableCancel, and waits for a charge that follows a running hold with its ordering key.
+The operator cancels all three with one filter. The control cancels the charge in an earlier command."""
+import os, sys
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "..", "undoing", "harness"))
+from cluster import IS_CONTROL, wait_until
+from connector_cluster import run_case
+from listings import list_open_calls, wait_for_running_call, wait_for_waiting_handler
+
+
+def execute_case(cluster):
+    cluster.require_state(cluster.submit_booking("a1", detail="hold-and-finish"), "done")
+    wait_for_running_call(cluster, "payments.hold")
+    wait_for_waiting_handler(cluster, cluster.submit_booking("b1", detail="disable-cancel-then-await-charge"))
+    for method in ("payments.charge", "*") if IS_CONTROL else ("*",):
+        cluster.run_command("cancel", "--method", method, "--yes")
+    wait_until("no open charge", lambda: not list_open_calls(cluster, "payments.charge"))
+    return [], cluster.list_effects("payments", "b1")
+
+
+run_case(execute_case)
