@@ -127,3 +127,29 @@ func TestFieldHashesNoticeANilEmbeddedPointer(t *testing.T) {
 	_, comparison := jsoncodec.CompareFieldHashes(insured{ID: 17}, first)
 	require.Equal(t, jsoncodec.Different, comparison)
 }
+
+func TestEmbeddedPointerToUnexportedStructIsRefused(t *testing.T) {
+	type coverage struct{ Cents int }
+	type covered struct {
+		*coverage
+
+		ID int
+	}
+	type tagged struct {
+		*coverage `json:"coverage,omitempty"`
+
+		ID int
+	}
+	type required struct {
+		*coverage `json:"coverage"`
+	}
+	for _, value := range []any{covered{coverage: &coverage{500}}, tagged{coverage: &coverage{500}}, required{}} {
+		_, err := jsoncodec.Marshal(value, reflect.TypeOf(value))
+		assert.ErrorContains(t, err, "unexported struct", "%T", value)
+	}
+	for _, value := range []any{covered{ID: 1}, tagged{ID: 1}} {
+		actual, err := convertPayload(t, value, value)
+		require.NoError(t, err)
+		require.Equal(t, value, actual)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,16 @@ func TestNamesThatAreOneMapKeyAreRefused(t *testing.T) {
 	actual, err := convertPayload(t, map[string]int{"7": 500, "08": 300}, map[int]int{})
 	require.NoError(t, err)
 	require.Equal(t, map[int]int{7: 500, 8: 300}, actual)
+}
+
+func TestMapKeysWithOneTextAreRefused(t *testing.T) {
+	pickup := time.Date(2027, 1, 8, 9, 0, 0, 0, time.UTC)
+	merged := map[time.Time]int{pickup: 500, pickup.In(time.FixedZone("GMT", 0)): 300}
+	_, err := jsoncodec.Marshal(merged, reflect.TypeOf(merged))
+	require.ErrorContains(t, err, "the same text")
+
+	distinct := map[time.Time]int{pickup: 500, pickup.Add(time.Hour): 300}
+	actual, err := convertPayload(t, distinct, distinct)
+	require.NoError(t, err)
+	require.Equal(t, distinct, actual)
 }

@@ -190,3 +190,26 @@ func TestResubmittedRunRepeatsNoCallOutsideItsCommit(t *testing.T) {
 	gateway.WaitForState(id, callkernel.StateDone)
 	require.Equal(t, []int{7}, listEffects(t, payments, "charge"))
 }
+
+// A backup does not say whether its incomplete recovery was that of a forced replica.
+func TestBackupAfterIncompleteRecoveryKeepsPossibleDuplicateInDoubt(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	unsentID := kerneltest.Call(caller, charge, 2, callkernel.WithDelay(time.Hour))
+	restore := backUpDatabase(t, caller)
+	lostID := completeCall(t, caller, charge, 2)
+	callee.Stop()
+	restore()
+	report, err := callkernel.Recover(ctx, caller.Config, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond, Force: true})
+	require.NoError(t, err)
+	require.Len(t, report.UnreachablePeers, 1)
+	caller.Start()
+	restore = createMarkedBackup(t, caller.Config.Path)
+	caller.Stop()
+	restore()
+
+	callee.Start()
+	requireEntries(t, recoverNode(t, caller).LostCalls, lostID)
+	caller.Start()
+	require.ErrorContains(t, caller.Kernel.ResolveCall(ctx, unsentID, callkernel.Resolution{State: callkernel.StatePending}), "under another id")
+}

@@ -127,3 +127,29 @@ func TestInvalidServiceFailsTheTestWithItsCause(t *testing.T) {
 		assert.Contains(t, message, expected)
 	}
 }
+
+func TestWaitUntilIdleWaitsForTheAttemptOfAFormerLeader(t *testing.T) {
+	callkerneltest.Run(t, callkerneltest.Options{FirstSeed: 70, Seeds: 10, Parallel: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		var attemptCount, openCount int
+		payments := sim.AddService(callkernel.Service{Name: "payments", Instances: 1}, 3, func(_ context.Context, k *callkernel.Kernel) error {
+			charge.Handle(k, func(context.Context, *callkernel.Run, int) (callkernel.CommitFunc[int], error) {
+				attemptCount, openCount = attemptCount+1, openCount+1
+				defer func() { openCount-- }()
+				if attemptCount == 1 { // A slow outside request that ignores its context.
+					for range 20 {
+						sim.Sleep(3 * time.Second)
+					}
+				}
+				return nil, nil
+			})
+			return nil
+		})
+		sim.Start()
+		require.NoError(t, payments.RunClient(func(ctx context.Context, node *callkernel.Node) error {
+			_, err := charge.Submit(ctx, node, "order-1", 1)
+			return err
+		}))
+		sim.WaitUntilIdle()
+		require.Zero(t, openCount)
+	})
+}

@@ -36,9 +36,11 @@ type Simulation struct {
 	// faultPeriod is the mean number of fault points from one fault to the next.
 	faultPeriod int
 	taskCount   int
-	isStarted   bool
-	services    []*Service
-	suspensions suspensionLog
+	// outsideWorkCount counts the calls of SleepContext in the processes of instances and nodes that have not returned.
+	outsideWorkCount int
+	isStarted        bool
+	services         []*Service
+	suspensions      suspensionLog
 }
 
 func newSimulation(t testing.TB, options Options, seed uint64, trace func(world.TraceEntry)) *Simulation {
@@ -136,7 +138,8 @@ func (s *Simulation) Sleep(duration time.Duration) {
 // outside system calls it before and after its effect, as the latency of request and response.
 //
 // The calling handler's process can crash meanwhile. SleepContext then does not return: it unwinds
-// the handler with a panic.
+// the handler with a panic. Unlike a real crash, that runs its deferred functions. Another SleepContext
+// in one of them panics at once, so a fake that calls it before its effect has none.
 func (s *Simulation) SleepContext(ctx context.Context, duration time.Duration) error {
 	for _, instance := range s.cluster.Instances {
 		if s.cluster.ReachPoint != nil && instance.Process != nil && instance.Process.Process == s.cluster.CurrentProcess() {
@@ -144,13 +147,18 @@ func (s *Simulation) SleepContext(ctx context.Context, duration time.Duration) e
 		}
 	}
 	s.exitIfKilled()
+	if s.cluster.CurrentProcess() != s.cluster.Controller() {
+		s.outsideWorkCount++
+		defer func() { s.outsideWorkCount-- }()
+	}
 	err := s.cluster.SleepContext(ctx, duration)
 	s.exitIfKilled()
 	return err
 }
 
 // WaitUntilIdle waits until every task of [Simulation.Go] has returned and every call, run, timer and
-// hook has ended. It then ends the seeded faults, so that the scenario can check the final state. It
+// hook has ended, and so has the outside work of attempts on former leaders.
+// It then ends the seeded faults, so that the scenario can check the final state. It
 // fails the test with what is left after 30 virtual days, and with the reason if a run or hook stays suspended.
 func (s *Simulation) WaitUntilIdle() {
 	s.t.Helper()

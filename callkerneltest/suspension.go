@@ -3,6 +3,7 @@ package callkerneltest
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -56,9 +57,17 @@ func (s *Simulation) waitForInstances() {
 			return nil
 		}
 		// An instance that is between two nodes has no statistics. Its next kernel commits, which CheckIdle notices.
-		return cmp.Or(s.checkServicesRunning(), s.cluster.CheckIdle(), s.checkServicesRunning())
+		return cmp.Or(s.checkServicesRunning(), s.cluster.CheckIdle(), s.checkServicesRunning(), s.checkOutsideWorkEnded())
 	}))
 	if isSuspended {
 		s.t.Fatalf("a run or hook does not fit the deployed handlers: %s", s.suspensions.latest)
 	}
+}
+
+// checkOutsideWorkEnded covers the attempts of a kernel that has stopped, which no statistics count.
+func (s *Simulation) checkOutsideWorkEnded() error {
+	if s.outsideWorkCount > 0 {
+		return fmt.Errorf("%d calls of Simulation.SleepContext in instances or nodes have not returned", s.outsideWorkCount)
+	}
+	return nil
 }

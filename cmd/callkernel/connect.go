@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -130,6 +132,9 @@ func (s *session) loadCredentials() (err error) {
 		err = newExitError(exitUsage, "no credentials: pass --ca and an operator's --cert, or --insecure for instances without TLS")
 	default:
 		s.credentials, err = certs.LoadCredentials(s.caFile, s.certFile, s.getKeyFile())
+	}
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		return exitError{err, exitDenied}
 	}
 	return err
 }

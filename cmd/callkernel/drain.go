@@ -84,6 +84,10 @@ func (f *drainFlags) drainInstance(ctx context.Context, target adminapi.Target) 
 			request.AbandonKeys = false // An earlier release always abandons them.
 			continue
 		}
+		if err != nil && request.AbandonDeferredHooks && strings.Contains(err.Error(), `unknown field "abandon_deferred_hooks"`) {
+			request.AbandonDeferredHooks = false // An earlier release defers no hook.
+			continue
+		}
 		if err != nil || f.request.Undo || result.Drained || result.HasFailedCalls || result.HasKeys || time.Now().After(deadline) {
 			return result, err
 		}

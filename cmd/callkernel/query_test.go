@@ -158,3 +158,9 @@ func TestInstanceCertificateIsNotAnOperatorCredential(t *testing.T) {
 	assert.Contains(t, d.runCLI(exitDenied, "cancel", id.String(), "--cert", d.web.Config.TLS.CertFile).stderr, "not an operator")
 	assert.False(t, d.web.GetStatus(id).CancelRequested)
 }
+
+func TestOperatorOfAnotherAuthorityIsDenied(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.runCLI(exitDenied, "status", "--ca", startDeployment(t).web.Config.TLS.CAFile)
+}

@@ -85,6 +85,23 @@ func (earlierController) RetirePeer(context.Context, adminapi.RetireRequest) (ad
 	return adminapi.RetireResult{}, errors.New(`invalid_argument: request body: json: unknown field "incarnations"`)
 }
 
+func (earlierController) Drain(_ context.Context, request adminapi.DrainRequest) (adminapi.DrainResult, error) {
+	switch {
+	case request.AbandonKeys:
+		return adminapi.DrainResult{}, errors.New(`invalid_argument: request body: json: unknown field "abandon_keys"`)
+	case request.AbandonDeferredHooks:
+		return adminapi.DrainResult{}, errors.New(`invalid_argument: request body: json: unknown field "abandon_deferred_hooks"`)
+	}
+	return adminapi.DrainResult{Draining: true, Drained: true}, nil
+}
+
+func TestDrainOmitsFieldsThatAnEarlierReleaseRefuses(t *testing.T) {
+	flags := drainFlags{request: adminapi.DrainRequest{AbandonKeys: true, AbandonDeferredHooks: true}}
+	result, err := flags.drainInstance(t.Context(), adminapi.Target{Controller: earlierController{}})
+	require.NoError(t, err)
+	require.True(t, result.Drained)
+}
+
 func TestRetireAsksForUpgradeOfPeerThatRefusesIncarnations(t *testing.T) {
 	_, err := new(retireFlags).retireOnPeer(t.Context(), adminapi.Target{Controller: earlierController{}}, "payments-1", []string{"0000000000000001"})
 	require.ErrorContains(t, err, "upgrade it")

@@ -31,8 +31,15 @@ func checkEmbeddedMethods(value reflect.Value, p *plan, at position) *fieldError
 	return nil
 }
 
-// checkEmbeddedPointers refuses a struct value with an embedded pointer that is set, but whose target writes no member.
+// checkEmbeddedPointers refuses a struct value with an embedded pointer that is set, but whose target writes no member,
+// or with one that writes a member, but that the decoder cannot allocate.
 func checkEmbeddedPointers(value reflect.Value, p *plan) *fieldError {
+	for _, embedded := range p.unexportedPointers {
+		if pointer, err := value.FieldByIndexErr(embedded.index); err == nil && (!pointer.IsNil() || !embedded.isOptional) {
+			return newFieldError("encoding/json cannot decode an embedded pointer to an unexported struct; export the type, or give the field a name").
+				addParent(embedded.name)
+		}
+	}
 	for _, embedded := range p.embeddedPointers {
 		isWritten := func(f field) bool {
 			content, err := value.FieldByIndexErr(f.index)
@@ -42,7 +49,8 @@ func checkEmbeddedPointers(value reflect.Value, p *plan) *fieldError {
 			continue
 		}
 		if decoded := reflect.New(p.goType); transcodeValue(newPointerTo(value), decoded) && !hasContent(decoded.Elem(), embedded.index) {
-			return newFieldError("every field of the embedded pointer's target is omitted, so it is decoded as nil; give the field a name").addParent(embedded.name)
+			return newFieldError("every field of the embedded pointer's target is omitted, so it is decoded as nil; give the field a name").
+				addParent(embedded.name)
 		}
 	}
 	return nil

@@ -217,6 +217,11 @@ func (i *valueInspector) inspectElements(value reflect.Value, p *plan, at positi
 		}
 		return nil
 	}
+	if !at.isCustom && !at.isOutput && p.hasMarshaledKeys() {
+		if err := checkDistinctKeyTexts(value); err != nil {
+			return err
+		}
+	}
 	keyPosition := at
 	keyPosition.isUntyped = false // A key is written as a string.
 	for entries := value.MapRange(); entries.Next(); {

@@ -56,6 +56,8 @@ type structFields struct {
 	embeddedCoders []int
 	// embeddedPointers are the embedded pointers to structs that contribute a field.
 	embeddedPointers []field
+	// unexportedPointers are the embedded pointers that encoding/json encodes, but cannot allocate. isOptional says that a nil one writes no member.
+	unexportedPointers []field
 	// wrapped is the result of findWrappedField.
 	wrapped *field
 }
@@ -78,7 +80,8 @@ func (b planBuilder) resolveFields(p *plan) {
 		}
 	}
 	p.traits, p.wrapped = p.traits|canIgnoreMembers, b.findWrappedField(p)
-	if p.isOpaque || p.dropped != nil || p.embeddedCoders != nil || slices.ContainsFunc(p.fields, func(f field) bool { return f.isOptional }) {
+	if p.isOpaque || p.dropped != nil || p.embeddedCoders != nil || p.unexportedPointers != nil ||
+		slices.ContainsFunc(p.fields, func(f field) bool { return f.isOptional }) {
 		p.traits |= canLoseOnEncode
 	}
 }
@@ -121,13 +124,22 @@ func (b planBuilder) collectFields(p *plan, candidates *[]field, embeddings []re
 			f.isOptional = parent.isOptional || declared.Type.Kind() == reflect.Pointer
 			if b.collectEmbeddedFields(p, candidates, append(slices.Clip(embeddings), inner), f) && declared.Type.Kind() == reflect.Pointer {
 				p.embeddedPointers = append(p.embeddedPointers, f)
+				p.addUnexportedPointer(declared, f, true)
 			}
 		case !isEmbedded:
-			f.isOptional = parent.isOptional || slices.Contains(options, "omitempty") || slices.Contains(options, "omitzero")
+			isOmittedIfNil := slices.Contains(options, "omitempty") || slices.Contains(options, "omitzero")
+			p.addUnexportedPointer(declared, f, isOmittedIfNil)
+			f.isOptional = parent.isOptional || isOmittedIfNil
 			f.isOmittedIfZero = slices.Contains(options, "omitzero") && !hasIsZeroMethod(declared.Type)
 			f.nameHash, f.plan, f.isQuoted = hashName(f.name), b.buildPlan(declared.Type), slices.Contains(options, "string")
 			*candidates = append(*candidates, f)
 		}
+	}
+}
+
+func (p *plan) addUnexportedPointer(declared reflect.StructField, f field, isOmittedIfNil bool) {
+	if !declared.IsExported() && declared.Type.Kind() == reflect.Pointer {
+		p.unexportedPointers = append(p.unexportedPointers, field{name: f.name, index: f.index, isOptional: isOmittedIfNil})
 	}
 }
 

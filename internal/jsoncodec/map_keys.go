@@ -26,6 +26,27 @@ func checkDistinctKeys(object map[string]any, p *plan) *fieldError {
 	return nil
 }
 
+// hasMarshaledKeys reports whether a marshaler writes the keys of the map type p, which can give two of them one text.
+func (p *plan) hasMarshaledKeys() bool {
+	return p.key.goType.Kind() != reflect.String && isMarshaler(p.key.goType)
+}
+
+// checkDistinctKeyTexts refuses a map whose object has fewer distinct member names than the map has entries.
+func checkDistinctKeyTexts(value reflect.Value) *fieldError {
+	if value.Len() < 2 || !value.CanInterface() {
+		return nil
+	}
+	keys := reflect.MakeMapWithSize(newKeySetType(value.Type().Key()), value.Len())
+	for key := range value.Seq() {
+		keys.SetMapIndex(key, reflect.ValueOf(struct{}{}))
+	}
+	var names map[string]struct{}
+	if transcodeValue(keys, reflect.ValueOf(&names)) && len(names) < value.Len() {
+		return newFieldError("two map keys of type %v have the same text, so one entry would be lost; use string keys", value.Type().Key())
+	}
+	return nil
+}
+
 // maySkipKeyMarshaler reports whether the keys of the map type p are strings whose unmarshaler may get a text that their marshaler did not write.
 func (p *plan) maySkipKeyMarshaler() bool {
 	return p.key.goType.Kind() == reflect.String && p.key.hasUnmarshaler && (p.key.hasMarshaler || p.key.hasPointerMarshaler)
@@ -43,7 +64,8 @@ func checkStringKey(key reflect.Value) *fieldError {
 		(hasKey(key) || transcodeValue(newPointerTo(key), asValue) && hasKey(asValue.Elem())) {
 		return nil
 	}
-	return newFieldError("encoding/json skips the marshaler of %v for a map key, and its unmarshaler changes or refuses the result; use string keys", key.Type())
+	return newFieldError("encoding/json skips the marshaler of %v for a map key, and its unmarshaler changes or refuses the result; use string keys",
+		key.Type())
 }
 
 func newKeySetType(keyType reflect.Type) reflect.Type {

@@ -99,7 +99,7 @@ func (b planBuilder) buildPlan(goType reflect.Type) *plan {
 		if p.mayMergeKeys() {
 			p.traits |= canLoseOnDecode
 		}
-		if p.maySkipKeyMarshaler() {
+		if p.maySkipKeyMarshaler() || p.hasMarshaledKeys() {
 			p.traits |= canLoseOnEncode
 		}
 	case reflect.Float32, reflect.Float64:

@@ -36,6 +36,8 @@ type recovery struct {
 	isCatchingUp      undo.Value[bool]
 	// isReplica says that the database was last trusted in a group, or is the backup of a forced replica.
 	isReplica bool
+	// isBackup says that the database was a backup when the recovery began.
+	isBackup bool
 	// timeoutTimer ends a phase in which no peer has made progress for Timeout.
 	timeoutTimer, scanTimer timer
 	findings                [findingCount]map[findingKey]base.RecoveryEntry
@@ -56,6 +58,7 @@ type peerScan struct {
 func (m *Machine) startRecovery(options base.RecoverOptions) {
 	m.recovery = &recovery{RecoverOptions: options, scans: map[string]*peerScan{}, reason: undo.NewValue(m.meta.GetUnfinishedRecovery())}
 	m.recovery.isReplica = strings.HasPrefix(m.meta.FileIdentity, record.GroupIdentityPrefix) || m.meta.IsForcedBackup()
+	m.recovery.isBackup = m.meta.FileIdentity == record.BackupFileIdentity
 	for _, name := range m.directory.ListNames() {
 		if name != m.self.Name {
 			m.recovery.scans[name] = &peerScan{peer: m.getPeer(name)}

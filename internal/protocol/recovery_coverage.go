@@ -156,7 +156,9 @@ func (m *Machine) noteCoverageRisks() {
 		risk, hasNoEvidence := risks[c.Method.Service], c.Risk == record.NoRisk || c.Risk == record.RiskOfUnlistedRun
 		// The repetition of a finished recovery has new evidence only for the calls whose callee that one did not reach.
 		isUndecided := m.recovery.reason.Get() != "" || c.Risk == record.RiskOfUnlistedRun
-		if risk != record.RiskOfUnlistedRun && isUndecided && divergentMethods[c.Method.String()] {
+		// A backup can follow the incomplete recovery of a forced replica, whose only trace is that risk.
+		mayBeUncommitted := m.recovery.isReplica || m.recovery.isBackup && c.Risk == record.RiskOfUnlistedRun
+		if risk != record.RiskOfUnlistedRun && isUndecided && mayBeUncommitted && divergentMethods[c.Method.String()] {
 			risk = record.RiskOfDuplicate
 		}
 		if c.State == base.StateInDoubt && c.Inherited && !c.Method.IsTimer() && hasNoEvidence {
@@ -169,7 +171,7 @@ func (m *Machine) noteCoverageRisks() {
 // lost history. A forced replica may instead end with a log entry that its group never committed, and a later leader, whose
 // epoch the replica lacks, may have run the same function again.
 func (m *Machine) findDivergentMethods() map[string]bool {
-	if !m.recovery.isReplica {
+	if !m.recovery.isReplica && !m.recovery.isBackup {
 		return nil
 	}
 	methods := map[string]bool{}

@@ -1,0 +1,27 @@
+"""The disk of the node that runs payments.0 is full. A Submit at another node fails with disk_full instead of waiting for the failover.
+
+CONTROL=1 fills the disk of a follower."""
+from cluster import *
+
+def submit_with_full_disk(round_index):
+    """Returns whether a Submit fails with disk_full. The calls exceed the space that the files have already allocated."""
+    require_value(wait_until_healthy(), "status exits with 0")
+    leader = require_value(wait_until(lambda: find_leader("payments.0"), 30), "a node runs payments.0").name
+    client, follower = (name for name in nodes if name != leader)
+    filler_path = f"{follower if IS_CONTROL else leader}/filler"
+    subprocess.run(f"cat /dev/zero > {filler_path}", shell=True, stderr=subprocess.DEVNULL)
+    requests = ({"token": f"{round_index}-{index}", "routing_key": "truck", "padding": "x" * 100_000} for index in range(60))
+    results = (nodes[client].send_command("call", 10, method="payments.charge", requests=[request]) for request in requests)
+    has_failed = any(result.get("code") == "disk_full" for result in results)
+    os.remove(filler_path)
+    return has_failed
+
+def run_submissions():
+    define_cluster({"payments": {"node_count": 3, "instances": 1}})
+    for name in nodes:
+        execute_shell(f"mkdir {name} && mount -t tmpfs -o size=200m tmpfs {name}")
+    require_value(start_nodes(list(nodes)), "the nodes start")
+    # The instance can move before a Submit fails, so the fault is repeated.
+    return {"has_failed": False}, {"has_failed": any(map(submit_with_full_disk, range(1 if IS_CONTROL else 6)))}
+
+run_case(run_submissions)
