@@ -21,8 +21,8 @@
 A column that the SQL text also tests for equality with a time keeps the behaviour of 0579392. A year outside 0 to 9999 is refused, since it could be
 neither scanned nor ordered (C24).
 
-[Equality](bug-time-equality-misses-current-timestamp.md) and [cursors](bug-timestamp-cursor-skips-rows.md) were fixed later, by a rewrite for the columns whose default
-is `CURRENT_TIMESTAMP`. [Other columns](bug-time-equality-misses-assigned-timestamp.md) still compare texts.
+Equality, `IN`, row values and `? BETWEEN` still compare texts: [bug-time-equality-misses-current-timestamp.md](bug-time-equality-misses-current-timestamp.md)
+and [bug-timestamp-cursor-skips-rows.md](bug-timestamp-cursor-skips-rows.md) are open.
 
 **Cost.** By reading, a partial index whose condition is a range with the literal text of the argument may no longer match.
 

@@ -1,10 +1,8 @@
-# Keyset pagination skipped the rows of a `CURRENT_TIMESTAMP` default
+# C19 remains for keyset pagination, and a descending cursor now skips rows that 0579392 returned (open)
 
 - **Found by:** the model tester `disks`.
-- **Symptom:** A cursor with a `time.Time` skipped or repeated the rows of its own second.
-- **Cause:** `formatTime` chooses the text by the token beside the parameter. Equality and row values got the text with `+00:00`.
-- **Fix:** [The rewrite of the equality](bug-time-equality-misses-current-timestamp.md) also covers `(x, id) > (?, ?)` and `x > ?1 OR x = ?1 AND id > ?2`.
-  Each gets an inclusive bound on `x`, so the index still gives the range and the order.
-- **Cost:** A page with a row value reads all index entries of the cursor's second.
-- **Limit:** `ORDER BY` puts the two texts of one second apart. A cursor does not say which one its row had, so it can be wrong within a second that has both.
-- **Tests:** `TestTimestampComparisonSelectsTheSameRowsAsANumber`, seen failing without the rewrite, `TestTimestampComparisonUsesItsIndex`, and `testdata/bugs/disks/timestamp-cursor-skips-rows`.
+- **Symptom:** Keyset pagination skips rows. It happens with a `time.Time` and a column that `CURRENT_TIMESTAMP` has filled. Write `datetime(?)`.
+- **Cause:** `formatTime` chooses the text by the token beside the parameter. Equality, row values and function arguments get the text with `+00:00`.
+- **Fix:** Open. A rewrite of the comparison gave the right rows, but lost indexes, and was undone: [bug-c19-timestamp-comparison.md](bug-c19-timestamp-comparison.md).
+  A second rewrite, c200bfd7, [was undone too](bug-timestamp-default-removes-index-of-other-table.md).
+- **Test:** `testdata/bugs/disks/timestamp-cursor-skips-rows`, which is expected to fail.

@@ -46,9 +46,9 @@ func (f fileSet) loadPageChecksums(file base.File) (*pagefile.ChecksumTable, err
 }
 
 // checkUnchangedPages precedes the adoption of another program's writes to file, which discards the saved checksums. It fails
-// if they reveal a lost write. With a link, pages of that program can have got their checksums from it.
+// if they reveal a lost write. With a link, even an empty one, pages of that program can have got their checksums from it.
 func (f fileSet) checkUnchangedPages(file base.File, header *pagefile.Header) error {
-	if linkBytes, err := f.getFileSize(walLinkSuffix); err != nil || linkBytes > 0 {
+	if linkBytes, err := f.getFileSize(walLinkSuffix); err != nil || linkBytes >= 0 {
 		return err
 	}
 	if hasForeignWrite, err := pagefile.HasForeignWrite(file, header); err != nil || !hasForeignWrite {

@@ -33,12 +33,12 @@ func openConnection(options sqlite.Options) (*connection, error) {
 	}
 	conn.SetBusyTimeout(busyTimeout)
 	c := &connection{Conn: conn}
-	c.kernelScripts = c.newScriptCache(func(query string) (statement, string, error) {
+	c.kernelScripts = newScriptCache(func(query string) (statement, string, error) {
 		prepared, tail, err := conn.Prepare(query, nil)
 		return statement{Statement: prepared}, tail, err
 	})
-	c.updateScripts = c.newScriptCache((&guard{conn: c}).prepare)
-	c.viewScripts = c.newScriptCache((&guard{conn: c, isReadOnly: true}).prepare)
+	c.updateScripts = newScriptCache((&guard{conn: c}).prepare)
+	c.viewScripts = newScriptCache((&guard{conn: c, isReadOnly: true}).prepare)
 	return c, nil
 }
 

@@ -41,7 +41,7 @@ func (db *DB) RunMigration(fn func(*Tx) error) error {
 	}
 	return db.RunFunction(func(tx *Tx) (err error) {
 		db.layer.LimitGrowth(0, nil)
-		tx.scripts = db.writer.newScriptCache((&guard{conn: db.writer, isMigration: true}).prepare)
+		tx.scripts = newScriptCache((&guard{conn: db.writer, isMigration: true}).prepare)
 		defer tx.scripts.close()
 		if err := db.recordFailure(db.writer.EnforceForeignKeys(false)); err != nil {
 			return err

@@ -47,7 +47,7 @@ func openRows(ctx context.Context, tx *Tx, scripts *scriptCache, query string, a
 		return nil, err
 	}
 	// The first step compiles the statement again after a schema change, which can change the columns.
-	opened.columnNames = opened.script.getColumnNames()
+	opened.columnNames = opened.script.statements[len(opened.script.statements)-1].getColumnNames()
 	opened.declaredTypes = make([]string, len(opened.columnNames))
 	for index := range opened.declaredTypes {
 		opened.declaredTypes[index] = strings.ToUpper(opened.statement.GetDeclaredType(index))

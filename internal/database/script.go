@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -43,10 +42,8 @@ type script struct {
 	// tail is the text that is not prepared yet, and placeholders describes its parameters.
 	tail         string
 	placeholders []placeholder
-	// refusal is the result of checkColumnReferences, or the error of reading the schema.
+	// refusal is the result of checkColumnReferences.
 	refusal error
-	// nameRestorer is nil unless the text has passed rewriteTimestampComparisons.
-	nameRestorer *strings.Replacer
 	// argumentCount is the number of arguments that statements take.
 	argumentCount   int
 	namedParameters []parameter
@@ -114,15 +111,6 @@ func (s *script) prepareNext() error {
 	return nil
 }
 
-// getColumnNames returns the names of the result columns of the last statement.
-func (s *script) getColumnNames() []string {
-	names := s.statements[len(s.statements)-1].getColumnNames()
-	for index := 0; s.nameRestorer != nil && index < len(names); index++ {
-		names[index] = s.nameRestorer.Replace(names[index])
-	}
-	return names
-}
-
 // release ends the use that scriptCache.acquire began.
 func (s *script) release() {
 	s.isInUse = false
@@ -161,18 +149,17 @@ func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) er
 // prepareFunc compiles the first statement of query, like [sqlite.Conn.Prepare].
 type prepareFunc func(query string) (prepared statement, tail string, err error)
 
-// scriptKey includes describeTimeArguments and timestampColumns, since chooseTimeTexts and rewriteTimestampComparisons depend on them.
-type scriptKey struct{ query, timeArguments, timestampColumns string }
+// scriptKey includes describeTimeArguments, since chooseTimeTexts depends on it.
+type scriptKey struct{ query, timeArguments string }
 
 // scriptCache runs SQL texts on one connection and keeps their compiled form.
 type scriptCache struct {
-	prepare          prepareFunc
-	timestampColumns *timestampColumns
-	scripts          map[scriptKey]*script
+	prepare prepareFunc
+	scripts map[scriptKey]*script
 }
 
-func (c *connection) newScriptCache(prepare prepareFunc) *scriptCache {
-	return &scriptCache{prepare: prepare, timestampColumns: &timestampColumns{conn: c}, scripts: map[scriptKey]*script{}}
+func newScriptCache(prepare prepareFunc) *scriptCache {
+	return &scriptCache{prepare: prepare, scripts: map[scriptKey]*script{}}
 }
 
 func (c *scriptCache) exec(ctx context.Context, query string, args []any) error {
@@ -197,30 +184,20 @@ func (c *scriptCache) run(ctx context.Context, query string, scan func(Row) erro
 
 // acquire returns a script for exclusive use. A nested use of the same query gets its own copy.
 func (c *scriptCache) acquire(query string, args []any) *script {
-	key := scriptKey{query: query}
-	if slices.ContainsFunc(args, isWholeSecond) {
-		var err error
-		if key.timestampColumns, err = c.timestampColumns.getNames(); err != nil {
-			return &script{cache: c, refusal: err}
-		}
-	}
-	key.timeArguments = describeTimeArguments(args, key.timestampColumns != "")
+	key := scriptKey{query, describeTimeArguments(args)}
 	cached := c.scripts[key]
 	if cached != nil && !cached.isInUse {
 		cached.isInUse, cached.wasReused = true, true
 		return cached
 	}
 	created := &script{cache: c, isInUse: true}
-	if key.timestampColumns != "" {
-		query, created.nameRestorer = rewriteTimestampComparisons(query, args, strings.Split(key.timestampColumns, ","))
-	}
 	var timeTexts map[int]timeText
 	if key.timeArguments != "" {
 		timeTexts = chooseTimeTexts(query, args)
 	}
 	created.tail, created.placeholders = extractPlaceholders(query, timeTexts)
 	created.refusal = checkColumnReferences(query, created.tail)
-	if cached == nil && len(key.query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
+	if cached == nil && len(query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
 		created.isCached = true
 		c.scripts[key] = created
 	}

@@ -1,9 +1,6 @@
 package database
 
-import (
-	"slices"
-	"strconv"
-)
+import "slices"
 
 // One time has several stored texts: that of an argument, and those of CURRENT_TIMESTAMP, CURRENT_DATE and the date functions. A time
 // argument that bounds a range is bound as the least or the greatest of them. The statement keeps its operators, and so its query plan
@@ -32,8 +29,7 @@ type timeComparison struct {
 func chooseTimeTexts(query string, args []any) map[int]timeText {
 	tokens := newTokenList(query)
 	comparisons, equalityColumns := map[int]timeComparison{}, []columnName{}
-	for _, parameter := range tokens.findParameters(args, isTimeArgument) {
-		index := parameter.tokenIndex
+	for _, index := range tokens.findTimeParameters(args) {
 		comparison, isFound := tokens.findTimeComparison(tokens.extendOperand(tokenSpan{index, index}))
 		if isFound && comparison.text == storedText {
 			equalityColumns = append(equalityColumns, comparison.column)
@@ -50,34 +46,21 @@ func chooseTimeTexts(query string, args []any) map[int]timeText {
 	return texts
 }
 
-// parameterToken is a parameter in a tokenList.
-type parameterToken struct {
-	tokenIndex int
-	// repeatableText denotes the same argument, also if the query has it several times.
-	repeatableText string
-}
-
-// findParameters returns the parameters for whose argument matches is true.
-func (l tokenList) findParameters(args []any, matches func(argument any) bool) (found []parameterToken) {
+// findTimeParameters returns the indexes of the tokens whose argument is a time.
+func (l tokenList) findTimeParameters(args []any) (timeIndexes []int) {
 	var indexes []int
 	var placeholders []placeholder
 	for index, token := range l {
 		if isParameterToken(token.text) {
-			indexes, placeholders = append(indexes, index), append(placeholders, placeholder{name: token.text[1:], token: token.text})
+			indexes, placeholders = append(indexes, index), append(placeholders, placeholder{name: token.text[1:]})
 		}
 	}
-	for index, parameter := range new(script).assignArguments(placeholders) {
-		if parameter.argumentIndex >= len(args) { // script.start reports a missing argument.
-			continue
-		}
-		if parameter.token == "?" {
-			parameter.token += strconv.Itoa(parameter.argumentIndex + 1)
-		}
-		if value, _ := parameter.findArgument(args); matches(value) {
-			found = append(found, parameterToken{indexes[index], parameter.token})
+	for index, isTime := range findTimePlaceholders(placeholders, args) {
+		if isTime {
+			timeIndexes = append(timeIndexes, indexes[index])
 		}
 	}
-	return found
+	return timeIndexes
 }
 
 func (l tokenList) findTimeComparison(operand tokenSpan) (_ timeComparison, isFound bool) {

@@ -63,22 +63,19 @@ func repeatArgument(query string, argument any) []any {
 	return slices.Repeat([]any{argument}, strings.Count(query, "?"))
 }
 
-func assertSameRowsAsNumbers(t *testing.T, db *DB, instants []time.Time, conditions []string) {
-	t.Helper()
-	for _, condition := range conditions {
-		selectIDs := func(table string, argument any) string {
-			query := "SELECT coalesce(group_concat(id ORDER BY id), '') FROM " + table + " AS log WHERE " + condition
-			return scanValue[string](t, db, query, repeatArgument(query, argument)...)
-		}
-		for _, instant := range instants {
-			assert.Equal(t, selectIDs("numbers", instant.UnixNano()), selectIDs("texts", instant), "%s with %v", condition, instant)
-		}
-	}
-}
-
 func TestTimeComparisonSelectsTheSameRowsAsANumber(t *testing.T) {
 	db, instants := createTimeTables(t)
-	compareRows := func(conditions []string) { assertSameRowsAsNumbers(t, db, instants, conditions) }
+	compareRows := func(conditions []string) {
+		for _, condition := range conditions {
+			selectIDs := func(table string, argument any) string {
+				query := "SELECT coalesce(group_concat(id ORDER BY id), '') FROM " + table + " AS log WHERE " + condition
+				return scanValue[string](t, db, query, repeatArgument(query, argument)...)
+			}
+			for _, instant := range instants {
+				assert.Equal(t, selectIDs("numbers", instant.UnixNano()), selectIDs("texts", instant), "%s with %v", condition, instant)
+			}
+		}
+	}
 	compareRows(rangeConditions)
 	const deleteNumbers = "; DELETE FROM numbers WHERE id NOT IN (SELECT id FROM texts)"
 	commitStatement(t, db, "DELETE FROM texts WHERE at LIKE '%.___'"+deleteNumbers)
@@ -180,13 +177,10 @@ func TestTimeComparisonLeavesOtherValuesUnchanged(t *testing.T) {
 }
 
 func TestTruncatedTimeComparisonIsScannedWithoutAPanic(t *testing.T) {
-	for _, condition := range slices.Concat(rangeConditions, otherTimeConditions, timestampConditions) {
+	for _, condition := range slices.Concat(rangeConditions, otherTimeConditions) {
 		for offset := range condition {
 			for _, part := range []string{condition[offset:], "WHERE " + condition[:offset]} {
-				assert.NotPanics(t, func() {
-					chooseTimeTexts(part, repeatArgument(condition, testMidnight))
-					rewriteTimestampComparisons(part, repeatArgument(condition, testMidnight), []string{"at", "until"})
-				}, part)
+				assert.NotPanics(t, func() { chooseTimeTexts(part, repeatArgument(condition, testMidnight)) }, part)
 			}
 		}
 	}

@@ -59,27 +59,16 @@ func (s statement) bindArguments(args []any) error {
 	return nil
 }
 
-func getTimeArgument(argument any) (_ time.Time, isTime bool) {
+func isTimeArgument(argument any) bool {
 	if named, ok := argument.(sql.NamedArg); ok {
 		argument = named.Value
 	}
-	instant, isTime := argument.(time.Time)
-	return instant, isTime
-}
-
-func isTimeArgument(argument any) bool {
-	_, isTime := getTimeArgument(argument)
+	_, isTime := argument.(time.Time)
 	return isTime
 }
 
-func isWholeSecond(argument any) bool {
-	instant, isTime := getTimeArgument(argument)
-	return isTime && instant.Nanosecond() == 0
-}
-
-// describeTimeArguments returns a text that determines which parameters take a time, and with distinguishesSeconds which take a
-// whole second. It is empty if args has no time.
-func describeTimeArguments(args []any, distinguishesSeconds bool) string {
+// describeTimeArguments returns a text that determines the result of findTimePlaceholders. It is empty if args has no time.
+func describeTimeArguments(args []any) string {
 	if !slices.ContainsFunc(args, isTimeArgument) {
 		return ""
 	}
@@ -89,11 +78,19 @@ func describeTimeArguments(args []any, distinguishesSeconds bool) string {
 			description = strconv.AppendQuote(description, named.Name)
 		}
 		description = strconv.AppendBool(description, isTimeArgument(argument))
-		if distinguishesSeconds {
-			description = strconv.AppendBool(description, isWholeSecond(argument))
-		}
 	}
 	return string(description)
+}
+
+func findTimePlaceholders(placeholders []placeholder, args []any) (isTime []bool) {
+	isTime = make([]bool, len(placeholders))
+	for index, parameter := range new(script).assignArguments(placeholders) {
+		if parameter.argumentIndex < len(args) { // script.start reports a missing argument.
+			value, _ := parameter.findArgument(args)
+			isTime[index] = isTimeArgument(value)
+		}
+	}
+	return isTime
 }
 
 func (p parameter) findArgument(args []any) (value any, isFound bool) {

@@ -1,0 +1,22 @@
+"""Another program writes to a running single copy, and reads it after a crash. The control omits that read."""
+import sqlite3, subprocess
+from sql_client import Service
+from verdict import IS_CONTROL, report_result
+
+
+def run_other_program(sql):
+    connection = sqlite3.connect("shop.db", isolation_level=None)
+    connection.execute(sql).fetchall()
+    connection.close()
+
+
+service = Service()
+service.run_statement("CREATE TABLE accounts (balance); INSERT INTO accounts VALUES (100)")
+run_other_program("UPDATE accounts SET balance = 40")
+service.process.kill()
+service.process.wait()
+if not IS_CONTROL:
+    run_other_program("SELECT count(*) FROM accounts")
+backup = subprocess.run(["./callkernel", "backup", "--database", "shop.db", "backup.db"], capture_output=True, text=True)
+assert Service().run_statement("SELECT balance FROM accounts")["rows"] == [[40]]
+report_result("", backup.stderr if backup.returncode else "")

@@ -1,0 +1,47 @@
+"""Another program writes to a stopped single copy and reads during its start. After a crash it checkpoints with TRUNCATE.
+The control omits that checkpoint."""
+import json, sqlite3, subprocess
+from verdict import IS_CONTROL, report_result
+
+
+def start_service():
+    return subprocess.Popen(["./sql_service", "shop.db"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def run_statement(process, sql):
+    print(json.dumps({"SQL": sql}), file=process.stdin, flush=True)
+    line = process.stdout.readline()
+    if not line:
+        return process.stderr.read()
+    return json.loads(line)["error"] or json.loads(line)["rows"]
+
+
+service = start_service()
+assert run_statement(service, "CREATE TABLE accounts (balance); INSERT INTO accounts VALUES (100)") is None
+service.stdin.close()
+assert service.wait() == 0
+
+reader, writer = (sqlite3.connect("shop.db", isolation_level=None) for _ in range(2))
+reader.execute("BEGIN")
+reader.execute("SELECT * FROM accounts").fetchall()
+writer.execute("UPDATE accounts SET balance = 40")
+writer.close()
+service = start_service()
+assert run_statement(service, "SELECT balance FROM accounts") == [[40]]
+reader.close()
+service.kill()
+service.wait()
+
+tool = sqlite3.connect("shop.db", isolation_level=None)
+assert tool.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+if not IS_CONTROL:
+    tool.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+tool.close()
+
+results = []
+for _ in range(2):
+    service = start_service()
+    results.append(run_statement(service, "SELECT balance FROM accounts"))
+    service.kill()
+    service.wait()
+report_result([[[40]]] * 2, results)
