@@ -1,0 +1,12 @@
+from cluster import run_case
+from renamed_charge import compare_charges, fail_renamed_redrive
+
+
+def execute_case(cluster):
+    """The second re-drive starts after the upgrade."""
+    failed_id = fail_renamed_redrive(cluster)
+    cluster.deploy_release(3)
+    return compare_charges(cluster, cluster.redrive_call(failed_id))
+
+
+run_case(execute_case)
