@@ -255,11 +255,13 @@ func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
 type childWait func(ctx context.Context, k *callkernel.Kernel, run *callkernel.Run, request int) error
 
 func TestRefusedChildFailsParentWithoutFallback(t *testing.T) {
+	runChild := func(ctx context.Context, _ *callkernel.Kernel, run *callkernel.Run, request int) error {
+		_, err := charge.RunChild(ctx, run, "charge", request)
+		return err
+	}
+	t.Run("plain error", func(t *testing.T) { checkRefusedChildFailsParent(t, runChild, func(err error) error { return err }) })
 	for name, waitForChild := range map[string]childWait{
-		"RunChild": func(ctx context.Context, _ *callkernel.Kernel, run *callkernel.Run, request int) error {
-			_, err := charge.RunChild(ctx, run, "charge", request)
-			return err
-		},
+		"RunChild": runChild,
 		"goroutine": func(ctx context.Context, k *callkernel.Kernel, run *callkernel.Run, request int) error {
 			child, err := charge.CallChild(ctx, run, "charge", request)
 			if err != nil {
@@ -296,11 +298,11 @@ func TestRefusedChildFailsParentWithoutFallback(t *testing.T) {
 			return err
 		},
 	} {
-		t.Run(name, func(t *testing.T) { checkRefusedChildFailsParent(t, waitForChild) })
+		t.Run(name, func(t *testing.T) { checkRefusedChildFailsParent(t, waitForChild, callkernel.Permanent) })
 	}
 }
 
-func checkRefusedChildFailsParent(t *testing.T, waitForChild childWait) {
+func checkRefusedChildFailsParent(t *testing.T, waitForChild childWait, wrapError func(error) error) {
 	t.Helper()
 	undo, declineUndo := callkernel.NewMethod[int, int]("payments", "undo"), declineOnce()
 	var fallbackCount, activeCount atomic.Int32
@@ -318,7 +320,7 @@ func checkRefusedChildFailsParent(t *testing.T, waitForChild childWait) {
 			defer activeCount.Add(-1)
 			err := waitForChild(ctx, k, run, request)
 			if err == nil || ctx.Err() != nil || errors.Is(err, errDeclined) {
-				return callkernel.Permanent(err)
+				return wrapError(err)
 			}
 			fallbackCount.Add(1)
 			return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,6 +131,7 @@ func TestDoneCompensationsDoNotEvictFailedCall(t *testing.T) {
 
 func TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention(t *testing.T) {
 	s, submittedKeys, decline := newForwardingService(t, 3), make(chan string, 16), declineOnce()
+	var attemptCount atomic.Int32
 	service := directory.Service{Name: "payments", Instances: 3}
 	for index := range s.configs {
 		s.configs[index].Retention, s.configs[index].IdempotencyKeyRetention = 100*time.Millisecond, 100*time.Millisecond
@@ -143,7 +145,10 @@ func TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention(t *testing.
 		return keys
 	}
 	s.startNodes(allNodes, func(k *callkernel.Kernel) {
-		reserve.Handle(k, func(context.Context, *callkernel.Run, int) (intCommit, error) { return nil, decline() })
+		reserve.Handle(k, func(context.Context, *callkernel.Run, int) (intCommit, error) {
+			attemptCount.Add(1)
+			return nil, decline()
+		})
 		release.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, nil })
 		reserve.OnAbort(k, func(ctx context.Context, _ *callkernel.AbortedRun, _ int) (callkernel.TxFunc, error) {
 			key := listKeys(k.Instance().Name, false)[0]
@@ -167,6 +172,7 @@ func TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention(t *testing.
 	if !errors.Is(err, callkernel.ErrExpired) { // A done call can expire before the wait. FailureRetention keeps a refused one.
 		require.NoError(t, err)
 	}
+	require.Greater(t, attemptCount.Load(), int32(1), "the handler of the re-drive must have run")
 }
 
 func TestForcedRedriveThatNeverStartedNeedsForceAgain(t *testing.T) {
@@ -218,5 +224,55 @@ func TestForcedRedriveThatNeverStartedNeedsForceAgain(t *testing.T) {
 			return redriveAndWait(true)
 		}))
 		require.Equal(t, 2, executionCount)
+	})
+}
+
+// The callee has no handler for refund, so only a timer of the running caller can end these calls.
+func TestCompensationAndItsRedriveExpireWithoutRestart(t *testing.T) {
+	callkerneltest.Run(t, callkerneltest.Options{Seeds: 1, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		const refundTimeout = 10 * time.Second
+		var refundID callkernel.CallID
+		sim.AddInstance("payments-1", "payments", func(_ context.Context, k *callkernel.Kernel) error {
+			charge.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, nil })
+			return nil
+		})
+		caller := sim.AddInstance("booking-1", "booking", func(_ context.Context, k *callkernel.Kernel) error {
+			book.Handle(k, func(ctx context.Context, run *callkernel.Run, request int) (intCommit, error) {
+				_, err := charge.RunChild(ctx, run, "charge", request)
+				return nil, cmp.Or(err, callkernel.Permanent(errDeclined))
+			})
+			charge.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.Result[int, int]) (err error) {
+				refundID, err = refund.Call(ctx, tx, 1, callkernel.WithTimeout(refundTimeout))
+				return err
+			})
+			return nil
+		})
+		sim.Start()
+		require.NoError(t, caller.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+			require.NoError(t, k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+				_, err := book.Call(ctx, tx, 1)
+				return err
+			}))
+			requireExpiry := func(id *callkernel.CallID) {
+				require.NoError(t, sim.SleepContext(ctx, refundTimeout/2))
+				status, err := k.GetStatus(ctx, *id)
+				require.NoError(t, err)
+				require.Equal(t, callkernel.StatePending, status.State)
+				require.NoError(t, sim.SleepContext(ctx, refundTimeout))
+				status, err = k.GetStatus(ctx, *id)
+				require.NoError(t, err)
+				require.Equal(t, callkernel.StateCancelled, status.State)
+				_, err = refund.Wait(ctx, k, *id)
+				require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
+			}
+			requireExpiry(&refundID)
+			var redriveID callkernel.CallID
+			require.NoError(t, k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+				redriveID, err = tx.Redrive(ctx, refundID, callkernel.RedriveOptions{})
+				return err
+			}))
+			requireExpiry(&redriveID)
+			return nil
+		}))
 	})
 }

@@ -706,3 +706,27 @@ The model tester `windows` had written none of them.
 | `TestCancelPlanKeepsOrderOfIDs` expects a method's unbound call first (c301b379) | Exact, but the order that it gave up [had a use](bug-cancel-by-ids-precedes-handler-of-same-method.md) |
 
 The handler of `TestRefusedChildFailsParentWithoutFallback` marks its error as permanent since b16c853b. That has no second reader.
+
+## Checks that changed with the last fixes
+
+The model testers `crashes` and `members` judged these from their diffs, and had written none of them. A third model wrote the replacements, which have no second reader.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| A connection reset during a simulated `Shutdown` explains `ErrReplicasNeeded` (66866dc5) | **Looser,** and right for `failover` seed 801, whose node was still a voter. Any reset in that `Shutdown` sufficed | The reset must also be at most 5 s before the refusal. Seed 801 no longer has a reset. Its `Shutdown` stopped waiting at once, which is safe, but earlier than documented |
+| `TestRedriveByFilterSelectsExpiredRedrive` and `TestExpiredCompensationIsReportedAndRedriven` expire by a restart with a clock offset | Same assertions, but they missed a timer that is never armed | `TestCompensationAndItsRedriveExpireWithoutRestart` covers the running timer, in simulated time |
+| `TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention` accepts `ErrExpired` | **Looser:** a refusal with that code passed | It requires that the handler of the re-drive ran |
+| The handler of `TestRefusedChildFailsParentWithoutFallback` uses `Permanent` (b16c853b) | Stricter in its four kinds of wait, and **looser** without the plain error | A fifth case returns the plain error |
+| The audit's `mayPrecedeRelease` (9ddea7d2) | As strict on overlapping owners. **Looser** on admission: while a long call or hook of a returning shard is open, it accepts any call at the old owner, and so misses a starved release | **Still looser.** `isWaiting` holds for every long call. A stricter rule was not attempted |
+| The `raft-groups` simulator omits `markCurrent` (d9b355b0) | **Less coverage:** no starvation or race through that step. `TestOverloadCausesNoElectionAndNoDemotion` failed with the step, so it passes on a schedule that production lacks | **Still open** |
+| `TestLargeBodiesTakeTurns` repeats a 429 or 503, with 8 attempts in all | **Looser:** it finds a leaked budget, but no needless refusal | **Still looser,** since one attempt depends on a 15 s timeout |
+| `kerneltest.Timeout` is 270 s instead of 90 s under `-race` | **Looser** there, and accepted. The plain run keeps 90 s | |
+| `ForgetCaptures` also covers open connections (a7cb5c0b) | No check changed. Slightly less fault coverage | |
+| `TestWALStaysBoundedUnderOverlappingViews` uses simulated time (2c82e875) | Stricter: 4 instead of 12 times the limit. It has one schedule, and no nested queries | |
+| `TestClientCanFollowTheRedriveOfItsCall` cancels with `wait` (1a5a7ed8) | As strict. It no longer checks the response without `wait` | |
+| `TestReplayedDrainWaitDoesNotReopenFinishedDrain` repeats its trigger (66866dc5); `get_leader` of the `workflows` harness retries `moved` (cb551fa8) | As strict | |
+| `TestRunChecksCallsAndMeasuresFloor` and `TestFloorSyncsEachWriteOnAMajority` double their window | As strict on counts. A floor that stalls for under about 24 s passes | |
+| `TestTransactionFunctionCannotUseOtherInstances` repeats its outer `Update` | As strict on `ErrInTransaction`. It misses a needless `ErrMoved` | |
+| `TestLargeMigrationReachesFollowersOutsideTheSharedLog` binds its bytes; `TestRandomBitFlipsGiveNoWrongValue` has a timeout per flip; `TestPageShowsStepsWithTimes` allows a date; `TestBlockedWriterIsLoggedAndFailsLiveness` waits for its pattern; `.ci/run` has background steps (961e2f42) | As strict | |
+| `TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod` expects its empty batch last (0f04a60b; also read by the third model) | As strict. The comparison is exact, the order is the same, and the awaited call is still withheld | |
+| `Loss.ReportedCalls` in the checker ([the defect](bug-checker-misses-late-lost-child.md); read only by the third model) | **Looser,** and right: G8 permits a reported loss. It waives only the start time, for the reported ids, and its test refuses another id. It trusts the library's report, so a call that is wrongly reported as lost is excused too | |

@@ -113,7 +113,7 @@ func injectFailedSync(instance *Instance) func() {
 
 func injectConnectionReset(instance *Instance) func() {
 	instance.Host.ResetConnections()
-	instance.connectionResetCount++
+	instance.connectionResetAt = instance.Cluster.Elapsed()
 	return nil
 }
 

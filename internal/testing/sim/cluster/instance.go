@@ -64,8 +64,8 @@ type Instance struct {
 	// activeFaultCount and lastFaultAt, the latest virtual time at which a fault acted, are set by an Injector.
 	activeFaultCount int
 	lastFaultAt      time.Duration
-	// connectionResetCount counts the faults that have reset all connections of the instance.
-	connectionResetCount int
+	// connectionResetAt is the virtual time of the latest fault that reset all connections of the instance, or 0.
+	connectionResetAt time.Duration
 	// diskFreedAt is the virtual time of the latest repair of a full disk, or 0.
 	diskFreedAt time.Duration
 	// outageCount is the number of unfinished outages, each of which prevents a restart.

@@ -13,10 +13,10 @@ const reconnectTimeout = 5 * time.Second
 
 // BeginShutdown precedes a call of Shutdown. checkResult returns its argument, or nil for ErrReplicasNeeded, since the disk stays.
 // With ChecksShutdowns, that refusal is an error too if the service's other nodes have run without a fault throughout, and are ready.
-// A reset of this node's connections during the shutdown is a fault at their other ends too.
+// A reset of this node's connections during the shutdown is a fault at their other ends too, for reconnectTimeout.
 func (p *Process) BeginShutdown() (checkResult func(error) error) {
 	c, service := p.Instance.Cluster, p.Instance.Service
-	startedAt, processes, resetCount := c.Elapsed(), c.ListProcesses(service), p.Instance.connectionResetCount
+	startedAt, processes := c.Elapsed(), c.ListProcesses(service)
 	return func(err error) error {
 		if base.GetCode(err) != base.CodeReplicasNeeded {
 			return err
@@ -25,8 +25,9 @@ func (p *Process) BeginShutdown() (checkResult func(error) error) {
 			return member.HasFaultSince(max(startedAt-reconnectTimeout, 1)) && (member != p.Instance || !p.hasRestartFault) ||
 				member.Process != p && !member.isReady()
 		}
+		hasRecentReset := p.Instance.connectionResetAt >= max(startedAt, c.Elapsed()-reconnectTimeout, 1)
 		if !c.ChecksShutdowns || !p.IsAlive() || !slices.Equal(processes, c.ListProcesses(service)) ||
-			resetCount != p.Instance.connectionResetCount || slices.ContainsFunc(c.ListMembers(service), explainsRefusal) {
+			hasRecentReset || slices.ContainsFunc(c.ListMembers(service), explainsRefusal) {
 			c.Counters["shutdown_refusal_explained"]++
 			return nil
 		}
