@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
@@ -70,6 +71,25 @@ func TestRecoveryReportsRemovedPeerWhoseDrainWasUndoneAfterTheBackup(t *testing.
 	report := recoverNode(t, booking)
 	require.Len(t, report.Unaccounted, 1)
 	require.Equal(t, "payments-2", report.Unaccounted[0].Peer)
+}
+
+func TestRecoveryDoesNotLowerTheRevisionOfARedrivenCall(t *testing.T) {
+	ctx, caller, _ := startPair(t, handleRefund, refundThenDeclineOnce())
+	id := failCharge(caller)
+	restore := backUpDatabase(t, caller)
+	caller.WaitForState(redriveCall(t, caller, id, callkernel.RedriveOptions{}).NewCallID, callkernel.StateDone)
+	redrivenRevision := caller.GetStatus(id).Revision
+	restore()
+	recoverNode(t, caller)
+	caller.Start()
+
+	recovered := caller.GetStatus(id)
+	require.Greater(t, recovered.Revision, redrivenRevision)
+	require.NoError(t, caller.Kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		inView, err := tx.GetStatus(ctx, id)
+		assert.Equal(t, recovered.Revision, inView.Revision)
+		return err
+	}))
 }
 
 func TestRecoveredCalleeReportsLostEffectsAndResumesNoRun(t *testing.T) {

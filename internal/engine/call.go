@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
@@ -36,7 +39,28 @@ func (c *Call) loadPayloads(reader store.Reader, payloads Payloads) (err error) 
 // fillCall copies record into call. Only the writer may call it.
 func (e *Engine) fillCall(call *Call, record *record.CallRecord, payloads Payloads) error {
 	call.CallRecord, call.Callee = *record, e.machine.GetPeerName(record.Channel)
+	call.applyRevisionFloor(e.machine.GetFailureRevisionFloor())
 	return call.loadPayloads(store.NewReader(e.db), payloads)
+}
+
+func (c *Call) needsRevisionFloor() bool { return c.State.IsFinal() && c.State != base.StateDone }
+
+// applyRevisionFloor takes the result of protocol.GetFailureRevisionFloor.
+func (c *Call) applyRevisionFloor(floor uint64) {
+	if c.needsRevisionFloor() {
+		c.Revision = protocol.RaiseRevision(c.Revision, floor)
+	}
+}
+
+// completeFromSnapshot is fillCall without the payloads, for a record that reader has returned.
+func (c *Call) completeFromSnapshot(reader store.Reader) (err error) {
+	if c.Callee, err = reader.ReadPeerName(c.Channel); err != nil || !c.needsRevisionFloor() {
+		return err
+	}
+	meta, _, metaErr := reader.ReadMeta()
+	formatVersion, versionErr := reader.ReadFormatVersion()
+	c.applyRevisionFloor(protocol.GetFailureRevisionFloor(meta.Incarnation, formatVersion))
+	return cmp.Or(metaErr, versionErr)
 }
 
 func findStoredRecord(reader store.Reader, id base.CallID, payloads Payloads) (record.CallRecord, error) {
@@ -50,7 +74,7 @@ func readStoredCall(reader store.Reader, id base.CallID, payloads Payloads) (cal
 	if call.CallRecord, err = findStoredRecord(reader, id, payloads); err != nil {
 		return call, err
 	}
-	if call.Callee, err = reader.ReadPeerName(call.Channel); err != nil {
+	if err = call.completeFromSnapshot(reader); err != nil {
 		return call, err
 	}
 	err = call.loadPayloads(reader, payloads)

@@ -56,7 +56,7 @@ func (tx *Tx) SearchCalls(search *CallSearch, after, before base.RecordID) (call
 		cursor, err = reader.SearchBatch(scan, &search.Terms, visit)
 	}
 	for index := 0; index < len(calls) && err == nil; index++ {
-		calls[index].Callee, err = reader.ReadPeerName(calls[index].Channel)
+		err = calls[index].completeFromSnapshot(reader)
 	}
 	return calls, cursor, err
 }

@@ -23,7 +23,7 @@ func (r Reader) ReadMeta() (meta record.Meta, found bool, err error) {
 	if err != nil || tableCount == 0 {
 		return meta, false, err
 	}
-	version, err := r.readInt(`SELECT version FROM callkernel_meta`)
+	version, err := r.ReadFormatVersion()
 	if err != nil {
 		return meta, false, err
 	}
@@ -132,6 +132,12 @@ func (r Reader) FindCallWithoutRequest(id base.CallID) (record.CallRecord, error
 func (r Reader) ReadPeerName(id record.ChannelID) (string, error) {
 	channel, _, err := readBody(r, codeChannel, `SELECT body FROM callkernel_channels WHERE id = ?`, int64(id))
 	return channel.Peer, err
+}
+
+// ReadFormatVersion returns the format of a database that has the kernel's tables.
+func (r Reader) ReadFormatVersion() (int, error) {
+	version, err := r.readInt(`SELECT version FROM callkernel_meta`)
+	return int(version), err
 }
 
 // readInt returns the single value of query, or 0 for NULL or no row.

@@ -53,7 +53,8 @@ func (g *group) widenLossScope(scope *lossScope, loss *Loss) {
 // overlapsLoss reports whether the subject had work pending at some time of loss.
 func (g *group) overlapsLoss(loss *Loss) bool {
 	firstTime, lastTime := g.getTimeRange()
-	return firstTime <= loss.To && (lastTime >= loss.From || !g.isSettled())
+	hasStarted := firstTime <= loss.To || slices.Contains(loss.ReportedCalls, g.subject.id)
+	return hasStarted && (lastTime >= loss.From || !g.isSettled())
 }
 
 // wasCreatedAfterFence needs the event of the creation, because the first evidence of a child can be much later.

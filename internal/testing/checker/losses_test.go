@@ -88,6 +88,15 @@ func TestLossExcusesOnlyWhatItCanCause(t *testing.T) {
 	}
 }
 
+func TestUnseenChildThatStartsAfterTheRecoveryMustBeInItsReport(t *testing.T) {
+	events, loss := []Event{{Kind: KindEffectRow}}, Loss{Instance: callerName, From: 1, To: 2}
+	require.ErrorContains(t, checkWithLoss(t, events, loss), "the caller has no such call")
+	loss.ReportedCalls = []base.CallID{secondID}
+	require.ErrorContains(t, checkWithLoss(t, events, loss), "the caller has no such call")
+	loss.ReportedCalls = []base.CallID{firstID}
+	require.NoError(t, checkWithLoss(t, events, loss))
+}
+
 func TestLossDoesNotAffectCallThatWasCancelledBeforeTheBackup(t *testing.T) {
 	events := removeKinds(buildCancelledCall(Event{Kind: KindResultRow, State: base.StateCancelled}), KindAbortRow)
 	loss := Loss{Instance: calleeName, From: 1, To: 99_000}

@@ -61,6 +61,8 @@ type Loss struct {
 	FencedAt base.WallTime `json:"fenced_at"`
 	// To is when the instance and its peers had been recovered.
 	To base.WallTime `json:"to"`
+	// ReportedCalls are the lost calls that the recovery has reported. The first event of a child can be its attempt after To.
+	ReportedCalls []base.CallID `json:"reported_calls,omitzero"`
 	// Undetected says that the instance became active on the old copy because it reached no peer
 	// that had seen the lost commits. This is the documented limit of G8, so violations of calls
 	// that the loss affects count as Counts.WithinLimit.

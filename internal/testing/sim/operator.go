@@ -105,6 +105,9 @@ func (o *operator) requestRecovery(target *node) {
 			case loss.Instance != target.Name: // The report covers only target.
 			case loss.incarnation != report.Incarnation:
 				loss.mayBeUndetected = false
+				for _, lost := range report.LostCalls {
+					loss.ReportedCalls = append(loss.ReportedCalls, lost.CallID)
+				}
 			default: // No peer objected, so the instance continues on this database.
 				loss.FencedAt = 0
 				if len(report.UnreachablePeers) == 0 {
