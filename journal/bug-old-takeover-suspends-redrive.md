@@ -6,5 +6,5 @@
 - **Fix:** Such an `ErrorStep` also matches the `Build` of another step of its `Epoch`.
 - **Failed attempt:** Replacing its `Build` separated it from the `Do` steps of 0579392, which have none (`TestStepsWithoutBuildStayDistinctBesideChildWithBuild`).
 - **Cost:** None.
-- **Limit:** If no other step of that process remains, [the superseded run decides](bug-old-takeover-suspends-restarted-run.md).
+- **Limit:** [No other step of that process may remain](bug-old-takeover-suspends-restarted-run.md).
 - **Test:** `TestRepeatedStepWithoutBuildGetsThatOfItsProcess`. `testdata/bugs/remaining/old-takeover-suspends-redrive` failed without the fix.

@@ -18,9 +18,6 @@ func (m *Machine) ListSteps(a *Attempt, build uint64) (steps []record.Step, epoc
 	if a.run.HasSteps {
 		steps = m.storage.ListSteps(a.run.ID)
 	}
-	if r := a.run; r.Redrive != nil {
-		setCoexistingSteps(m.storage, r.FormatFailedRunKey(r.channel.Peer), r.ID, steps)
-	}
 	a.build, a.lastSequence = build, findLastSequence(steps)
 	return steps, m.position.Epoch
 }

@@ -37,8 +37,6 @@ type FailedRunStorage interface {
 	// SupersedeFailedRun frees the key of a run that a re-drive has taken over. The steps stay until the run expires, as the record
 	// of its children.
 	SupersedeFailedRun(id base.RecordID)
-	// FindLastSupersededRun returns the latest run before the run id that had key until a re-drive took it over, or 0.
-	FindLastSupersededRun(key string, id base.RecordID) base.RecordID
 }
 
 // FormatFailedRunKey returns the key in FailedRunStorage that the run shares with its re-drives. caller names the peer of its channel.

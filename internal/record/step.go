@@ -80,10 +80,6 @@ type Step struct {
 	// IsOnReplayedPath says that an attempt has reached the step without an error that is retried, even if such an error encloses it.
 	// For an ErrorStep or FailureStep, see PrecedesUnsavedWork.
 	IsOnReplayedPath bool
-
-	// CoexistingSteps is not stored. For an ErrorStep without Sequence, it has the steps that an earlier run had saved together with
-	// a step of the operation, which a takeover has since replaced.
-	CoexistingSteps map[StepKey]bool
 }
 
 // GetOperation returns the key of the step, or for an ErrorStep that of the failed operation.

@@ -62,8 +62,7 @@ func (h *History) checkNewStep(key record.StepKey, mayReplace func(*SavedStep) b
 		// The two steps differ if one executable had both, or if key was last tried while saved existed. Only the latter shows that they
 		// are on one branch, and for two steps of an earlier format only a takeover records it.
 		wasTriedLater := tried != nil && tried.Sequence >= saved.Sequence
-		isOrdered := wasTriedLater && (tried.Sequence != 0 || tried.IsRankedAfter(&saved.Step) || tried.CoexistingSteps[saved.StepKey])
-		isDistinct := isOrdered || tried != nil && h.hasSameBuild(tried, saved)
+		isDistinct := tried != nil && (h.hasSameBuild(tried, saved) || wasTriedLater && (tried.Sequence != 0 || tried.IsRankedAfter(&saved.Step)))
 		switch {
 		case h.isDeclared(saved) || h.isOnErrorPath(saved):
 		case isDistinct && !saved.MustReplay, wasTriedLater && (isDistinct || !saved.hasOtherBuild), !mayReplace(saved):

@@ -205,13 +205,6 @@ func (s *Store) SupersedeFailedRun(id base.RecordID) {
 	s.DeleteSignals(id)
 }
 
-// FindLastSupersededRun implements record.FailedRunStorage.
-func (s *Store) FindLastSupersededRun(key string, id base.RecordID) base.RecordID {
-	found, err := s.reader.ReadLastSupersededRun(key, id)
-	s.check(err)
-	return found
-}
-
 // ReadLastSupersededRun returns the latest run before the run id that had key until a re-drive took it over, or 0.
 func (r Reader) ReadLastSupersededRun(key string, id base.RecordID) (base.RecordID, error) {
 	found, err := r.readInt(`SELECT max(id) FROM callkernel_failed_runs INDEXED BY sqlite_autoindex_callkernel_failed_runs_1
