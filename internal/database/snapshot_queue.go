@@ -100,10 +100,12 @@ func (p *readerPool) admit(ctx context.Context) (*snapshotTicket, error) {
 	return ticket, nil
 }
 
-// canAdmitLocked lets inner snapshots pass during a pause, which would otherwise wait for them. Nested queries do not
-// pass: their outer snapshots can belong to another database, so the pause would never drain.
+// canAdmitLocked lets inner snapshots pass during a pause, which would otherwise wait for them. A nested query passes only
+// while a snapshot of a lower query depth runs here: its outer one can belong to another database, and the pause would never drain.
 func (p *readerPool) canAdmitLocked(queue *snapshotQueue, allowsOverflow bool) bool {
-	isPaused := p.isPaused && queue.level.snapshotDepth == 0
+	isPaused := p.isPaused && queue.level.snapshotDepth == 0 && !slices.ContainsFunc(p.queues, func(outer *snapshotQueue) bool {
+		return outer.runningCount > 0 && outer.level.queryDepth < queue.level.queryDepth
+	})
 	return p.isClosed || !isPaused && queue.runningCount < maxSnapshotCount && (allowsOverflow || queue.slotCount < readerSlotCount)
 }
 
