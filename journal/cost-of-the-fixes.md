@@ -39,3 +39,15 @@ The same comparison with 08902c34, on an uncontended host. No run had a violatio
 | Its floor | 0.85, 0.77, 0.78 | 1.12, 1.15, 1.15 |
 
 Throughput is 3%, 13% and 18% lower in the three pairs. A single call takes 7 to 25% longer with replicas, and 27 to 37% longer with one copy. The floors are slower too, as before.
+
+## With a synced checksums file
+
+The same comparison with 4387ac1c, for single copies on 32 cores. The host was contended: its CPUs waited for 15 to 179 s in a run. No run had a violation.
+
+| `testbed bench --replicas 1` | 0579392 | 4387ac1c |
+|---|---|---|
+| `dense`, calls/s | 133,006, 109,838, 107,405 | 103,705, 82,286, 93,629 |
+| `latency`, p50 in ms | 1.02, 0.98, 1.01 | 1.22, 1.28, 1.28 |
+| Its floor | 0.80, 0.76, 0.79 | 1.02, 1.00, 1.07 |
+
+Throughput is 22%, 25% and 13% lower in the three pairs, and a single call takes 20 to 31% longer. That covers all fixes since 0579392; the sync was not measured by itself.

@@ -40,6 +40,8 @@ type readerPool struct {
 	drainedDuration time.Duration
 	// wasPauseMissed is set if the latest pause timed out after its last snapshot had ended, until the next resume.
 	wasPauseMissed bool
+	// wasPauseExtended is set once the pause has restarted its timeout for the nested queries that it has admitted.
+	wasPauseExtended bool
 }
 
 func newReaderPool(files fileSet, connect func() (*connection, error)) *readerPool {
@@ -110,6 +112,9 @@ func (p *readerPool) release(ticket *snapshotTicket, conn *connection) {
 	if p.activeCount == 0 && p.isPaused {
 		p.resumeAlarm.Reset(p.drainedDuration)
 		p.onDrained()
+	} else if p.isPaused && !p.wasPauseExtended && ticket.queue.level.queryDepth == 0 && !p.hasSnapshotBelowLocked(1) {
+		p.wasPauseExtended = true // A nested query of another database can have started just now.
+		p.resumeAlarm.Reset(pauseTimeout)
 	}
 }
 
@@ -121,7 +126,7 @@ func (p *readerPool) pause(onDrained func(), drainedDuration time.Duration) bool
 		return false
 	}
 	p.isPaused, p.wasPauseMissed, p.onDrained, p.drainedDuration = true, false, onDrained, drainedDuration
-	p.resumeAlarm = p.scheduler.AfterFunc(pauseTimeout, p.expirePause)
+	p.wasPauseExtended, p.resumeAlarm = false, p.scheduler.AfterFunc(pauseTimeout, p.expirePause)
 	return true
 }
 

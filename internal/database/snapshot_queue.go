@@ -103,10 +103,13 @@ func (p *readerPool) admit(ctx context.Context) (*snapshotTicket, error) {
 // canAdmitLocked lets inner snapshots pass during a pause, which would otherwise wait for them. A nested query passes only
 // while a snapshot of a lower query depth runs here: its outer one can belong to another database, and the pause would never drain.
 func (p *readerPool) canAdmitLocked(queue *snapshotQueue, allowsOverflow bool) bool {
-	isPaused := p.isPaused && queue.level.snapshotDepth == 0 && !slices.ContainsFunc(p.queues, func(outer *snapshotQueue) bool {
-		return outer.runningCount > 0 && outer.level.queryDepth < queue.level.queryDepth
-	})
+	isPaused := p.isPaused && queue.level.snapshotDepth == 0 && !p.hasSnapshotBelowLocked(queue.level.queryDepth)
 	return p.isClosed || !isPaused && queue.runningCount < maxSnapshotCount && (allowsOverflow || queue.slotCount < readerSlotCount)
+}
+
+// hasSnapshotBelowLocked reports whether a snapshot with a lower query depth than queryDepth is running.
+func (p *readerPool) hasSnapshotBelowLocked(queryDepth int) bool {
+	return slices.ContainsFunc(p.queues, func(queue *snapshotQueue) bool { return queue.runningCount > 0 && queue.level.queryDepth < queryDepth })
 }
 
 func (p *readerPool) grantLocked(ticket *snapshotTicket) {
