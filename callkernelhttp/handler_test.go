@@ -97,7 +97,12 @@ func startDeployment(tb testing.TB, nodeCount int) *deployment {
 			Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(tb, err)
-		tb.Cleanup(func() { assert.NoError(tb, node.Shutdown(tb.Context())) })
+		tb.Cleanup(func() {
+			// The context has ended, so Shutdown cannot wait for a replica that is still catching up.
+			if err := node.Shutdown(tb.Context()); !errors.Is(err, callkernel.ErrReplicasNeeded) {
+				assert.NoError(tb, err)
+			}
+		})
 		d.nodes = append(d.nodes, node)
 	}
 	d.waitUntilReady()

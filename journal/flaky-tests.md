@@ -36,3 +36,9 @@ failed no test without the race detector.
 | `TestBlockedWriterIsLoggedAndFailsLiveness` | By reading: a slow function at the start could log the awaited text | It waits for the whole expected record |
 | `TestRedriveFindsDoneCompensationOfAnotherInstanceAfterRetention` | By reading: the result could expire before the wait | It accepts `ErrExpired`, which a refused re-drive cannot have |
 | `TestOlderSchemaVersionNeverRunsMigratedInstance`, `TestRequestInStalledCommitEndsWithItsContext`, `TestShutdownNamesCopiesThatAnEmptyNodeStillLacks` | Each failed once with syncs of over 1 s. The logs of the first two show an unplanned move, and the third had a demoted voter | **Open:** many tests of several nodes assume that nothing else moves an instance. None failed so with syncs of up to 0.8 s, or on the real disk |
+
+## The cleanup of the HTTP tests
+
+`TestOldReleaseRefusesOnlyASignalWhoseKeyIsUnused` failed once in its cleanup, while two CI runs shared the machine: the first `Shutdown` returned `ErrReplicasNeeded`.
+That cleanup passes a context that has ended, and no test waits for all copies, so the refusal is a valid answer. The state of the replicas in that run was not recorded.
+The cleanup now accepts that one error, which is looser. The tests' own assertions are unchanged, and the simulator checks `Shutdown` against G10.
