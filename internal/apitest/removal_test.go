@@ -1,0 +1,194 @@
+package apitest_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+// removeFromDirectory removes node from the shared directory, and returns a function that lists it again.
+func removeFromDirectory(t *testing.T, node *kerneltest.Node) (listAgain func()) {
+	shared := node.Cluster.Directory
+	entries := shared.ListInstances()
+	remaining := slices.DeleteFunc(slices.Clone(entries), func(entry callkernel.Instance) bool { return entry.Name == node.Config.Instance })
+	require.NoError(t, shared.Replace(callkernel.AssignShards(remaining...)...))
+	return func() { require.NoError(t, shared.Replace(entries...)) }
+}
+
+func chargeChildAndSleep(ctx context.Context, run *callkernel.Run, request int) error {
+	if _, err := charge.RunChild(ctx, run, "charge", request); err != nil {
+		return err
+	}
+	if err := run.ReportProgress(ctx, "charged"); err != nil {
+		return err
+	}
+	return run.Sleep(ctx, "wait", time.Hour)
+}
+
+// chargeAndSleep registers a handler of book whose charge a compensation refunds at the same instance.
+func chargeAndSleep(k *callkernel.Kernel) {
+	handleLong(book, chargeChildAndSleep)(k)
+	charge.OnCompensate(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
+		_, err := refund.Call(ctx, tx, result.Request, callkernel.WithSameInstanceAs(result.CallID))
+		return err
+	})
+}
+
+func hasProgress(status callkernel.Status) bool { return status.Progress != "" }
+
+func TestDrainWaitsForParentThatCanCompensate(t *testing.T) {
+	ctx, booking, payments := newPair(t)
+	startNode(payments, handleCharge, handleRefund)
+	startNode(booking, chargeAndSleep)
+	id := kerneltest.Call(booking, book, 7)
+	booking.WaitForStatus(id, hasProgress)
+	booking.Restart()
+
+	kerneltest.WaitUntil(t, "the drain names the parent's instance", func() bool {
+		ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+		defer cancel()
+		err := payments.Kernel.Drain(ctx)
+		require.Error(t, err, "the drain ended under an open parent")
+		return containsText(err, "peer booking-1 may still need the instance")
+	})
+	require.Equal(t, stoppedOutcome, booking.WaitCancel(booking.Cancel(id)))
+	require.NoError(t, payments.Kernel.Drain(ctx))
+	require.Equal(t, []int{7}, listEffects(t, payments, "refund"))
+}
+
+func TestDrainDoesNotWaitForParentWithoutCompensation(t *testing.T) {
+	ctx, booking, payments := newPair(t)
+	startNode(payments, handleCharge)
+	startNode(booking, handleLong(book, chargeChildAndSleep))
+	kerneltest.Call(booking, book, 7)
+	waitForEffects(t, payments, "charge", 7)
+	require.NoError(t, payments.Kernel.Drain(ctx))
+}
+
+func TestDrainWaitsForDelayedCallToSameInstance(t *testing.T) {
+	ctx, booking, payments := startPair(t, handleCharge, handleRefund)
+	chargeID := completeCall(t, booking, charge, 1)
+	kerneltest.Call(booking, refund, 1, callkernel.WithSameInstanceAs(chargeID), callkernel.WithDelay(time.Second))
+	require.NoError(t, payments.Kernel.Drain(ctx))
+	require.Equal(t, []int{1}, listEffects(t, payments, "refund"))
+}
+
+func TestDrainWaitsForDelayedCallToSameShard(t *testing.T) {
+	ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+	booking, owner := nodes[0], nodes[1]
+	startNode(booking)
+	startNode(owner, handleCharge, handleRefund)
+	startNode(nodes[2])
+	chargeID := completeCall(t, booking, charge, 1, findRoutingKey(5))
+	kerneltest.Call(booking, refund, 1, callkernel.WithSameInstanceAs(chargeID), callkernel.WithDelay(time.Second))
+	require.NoError(t, owner.Kernel.Drain(ctx))
+	require.Equal(t, []int{1}, listEffects(t, owner, "refund"))
+}
+
+func TestNameOfRemovedInstanceCanBeUsedAgain(t *testing.T) {
+	t.Parallel()
+	for name, replace := range map[string]func(node *kerneltest.Node, listAgain func()){
+		"new database": func(node *kerneltest.Node, listAgain func()) {
+			node.Stop()
+			node.Config.Path += ".new"
+			listAgain()
+			node.Start()
+		},
+		"same database": func(node *kerneltest.Node, listAgain func()) {
+			node.Stop()
+			listAgain()
+			node.Start()
+		},
+		"same process": func(_ *kerneltest.Node, listAgain func()) { listAgain() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+			booking, removed := nodes[0], nodes[2]
+			startNode(booking)
+			startNode(nodes[1], handleCharge)
+			startNode(removed, handleCharge)
+			key := findRoutingKey(1023)
+			completeCall(t, booking, charge, 1, key)
+			require.NoError(t, removed.Kernel.Drain(ctx))
+			listAgain := removeFromDirectory(t, removed)
+			completeCall(t, booking, charge, 2, key)
+
+			replace(removed, listAgain)
+			kerneltest.WaitUntil(t, "the drain has ended", func() bool { return !removed.GetStats().Draining })
+			completeCall(t, booking, charge, 3, key)
+			require.Contains(t, listEffects(t, removed, "charge"), 3)
+			require.Equal(t, []int{2}, listEffects(t, nodes[1], "charge"))
+		})
+	}
+}
+
+func TestPeerThatMissedTheDrainAcceptsTheSuccessor(t *testing.T) {
+	ctx, nodes := newCluster(t, "booking-1", "booking-2", "payments-1", "payments-2")
+	booking, absent, replaced := nodes[0], nodes[1], nodes[3]
+	startNode(booking)
+	startNode(absent)
+	startNode(nodes[2], handleCharge)
+	startNode(replaced, handleCharge)
+	key := findRoutingKey(1023)
+	completeCall(t, booking, charge, 1, key)
+	completeCall(t, absent, charge, 2, key)
+	require.NoError(t, absent.Kernel.Drain(ctx))
+	listAbsentAgain := removeFromDirectory(t, absent)
+	absent.Stop()
+
+	require.NoError(t, replaced.Kernel.Drain(ctx))
+	listReplacedAgain := removeFromDirectory(t, replaced)
+	completeCall(t, booking, charge, 3, key)
+	replaced.Stop()
+	replaced.Config.Path += ".new"
+	listReplacedAgain()
+	replaced.Start()
+	completeCall(t, booking, charge, 4, key)
+	replaced.Restart()
+
+	listAbsentAgain()
+	absent.Start()
+	require.NoError(t, absent.Kernel.CancelDrain(ctx))
+	completeCall(t, absent, charge, 5, key)
+	require.Equal(t, []int{4, 5}, listEffects(t, replaced, "charge"))
+}
+
+func TestRestartDoesNotEndDrainOfListedInstance(t *testing.T) {
+	ctx, booking, payments := startPair(t, handleCharge)
+	completeCall(t, booking, charge, 1)
+	require.NoError(t, payments.Kernel.Drain(ctx))
+	payments.Restart()
+	kerneltest.WaitUntil(t, "the peers are connected", func() bool { return getPeerStats(payments, booking).Connected })
+	require.True(t, payments.GetStats().Draining)
+}
+
+func TestEmptyDatabaseIsFencedAfterCancelledDrain(t *testing.T) {
+	ctx, booking, payments := startPair(t, handleCharge)
+	completeCall(t, booking, charge, 1)
+	require.NoError(t, payments.Kernel.Drain(ctx))
+	require.NoError(t, payments.Kernel.CancelDrain(ctx))
+	completeCall(t, booking, charge, 2)
+	payments.Stop()
+	payments.Config.Path += ".empty"
+	require.ErrorIs(t, payments.Open(), callkernel.ErrFenced)
+}
+
+func TestNewInstancesWorkWithoutTheirWitnesses(t *testing.T) {
+	names := []string{"booking-1", "payments-1"}
+	for index := range 40 {
+		names = append(names, fmt.Sprint("worker-", index))
+	}
+	_, nodes := newCluster(t, names...)
+	require.Greater(t, slices.Index(directory.Rank("booking-1", names[1:]), "payments-1"), 2, "the callee is no witness")
+	startNode(nodes[1], handleCharge)
+	startNode(nodes[0])
+	completeCall(t, nodes[0], charge, 1)
+}
