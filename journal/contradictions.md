@@ -7,7 +7,7 @@ A model tester listed 16 places in which the documents of 0579392 disagreed. The
 | `OnAbort` | It can run beside a deposed leader's attempt | The reproduction `history/known-abort-before-attempt-ends` |
 | A removed node's disk | It can be deleted after nil from `Shutdown`. The code was fixed to keep this stronger statement | `TestShutdownOfDiscoveredVoterReportsItsDiskAsNeeded` |
 | `ShutdownForRestart` | A spare can get copies once the node has stopped voting | Run with four nodes from DNS: 60.3 s after the call, the node had stopped voting and the spare voted |
-| The duration of `Shutdown` | It ends after 5 minutes in which none of its replicas has become dispensable | Run: `ErrReplicasNeeded` after 300.2 s with a spare whose disk was full, and after 300.1 s with one whose [snapshot kept restarting](bug-snapshot-restarts-on-slow-link.md). By `waitForReplicas`, a single copy that advances for over 5 minutes ends the wait too; that was not run |
+| The duration of `Shutdown` | It ends after 5 minutes in which none of its replicas has become dispensable | Run: `ErrReplicasNeeded` after 300.2 s with a spare whose disk was full, and after 300.1 s with one whose [snapshot kept restarting](bugs/snapshot-restarts-on-slow-link.md). By `waitForReplicas`, a single copy that advances for over 5 minutes ends the wait too; that was not run |
 | A first start | It needs every listed node | Three of four listed nodes ran no instance in 12 s, and all eight ran 5 s after the fourth started |
 | Signals in a re-drive | Unconsumed ones are kept too | `TestRedriveKeepsFallbackBranchAndUnconsumedSignal` |
 | The steps of a failed run | They are kept, and the timeline shows them | Run: `calls show` listed the step of a failed run, and a re-drive after a leader's crash did not repeat it. `docs/cli.md` still said that the timeline omits them, and was corrected |

@@ -15,7 +15,7 @@
 | `lost-machines`, seed 343 at 4d20564 | After a double fault, the simulated operator gave up because `GetStats` failed on a node that had been in `Shutdown` for a minute | It uses the replicas that such a node still lists, and the seed passes. That `Shutdown` waited, as a trace shows, for the lost copy of an instance that needed `force`, because the instance's pinned node still reported it as ready. The wait ends with `force`, its context or after 5 minutes, as documented, so it is unchanged |
 | `TestOverloadCausesNoElectionAndNoDemotion` | It blocks a leader for 4 s, which is close to the election timeout under its latency | It is deterministic, but 7 of 16 other seeds fail it, so a change of the schedule can too. **Open:** not traced. The simulated storage of groups omits the backup's lock, with which its seed failed |
 | `.ci/run` | Process ids wrap around, and `wait` failed with 127 for a background step that had passed | Each such step records its success in a file |
-| `TestWALStaysBoundedUnderOverlappingViews` | [A bug](bug-busy-writer-misses-pause-of-views.md) that needs slow commits | Fixed. The test has a fake clock, a case with long transactions, and a limit of 4 times the WAL's instead of 12 |
+| `TestWALStaysBoundedUnderOverlappingViews` | [A bug](bugs/busy-writer-misses-pause-of-views.md) that needs slow commits | Fixed. The test has a fake clock, a case with long transactions, and a limit of 4 times the WAL's instead of 12 |
 
 ## Tests under injected delays
 

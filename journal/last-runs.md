@@ -4,7 +4,7 @@ The machine also ran CI during the first three. Only documents have changed sinc
 
 | Run | Commit | Result |
 |---|---|---|
-| All 474 scripts of `testdata/bugs` | 4387ac1c | 397 passed and 76 failed as expected. [`snapshot-restarts-on-slow-link`](bug-snapshot-restarts-on-slow-link.md) failed unexpectedly |
+| All 474 scripts of `testdata/bugs` | 4387ac1c | 397 passed and 76 failed as expected. [`snapshot-restarts-on-slow-link`](bugs/snapshot-restarts-on-slow-link.md) failed unexpectedly |
 | The 121 scripts of the first bug list, with controls | 27faf6d7 | 114 fixed, and 5 open (E1 to E3). Those of A16 and D19 end with a harness error, as before |
 | The recorded history of the model tester `records`, 39 profiles with a new seed | 27faf6d7 | 38 had no violation. `dns` ended with an exception in its own fault script |
 | `operator`, `crash-loop`, `lost-machines`, `upgrade-replicated` and `overload` on real processes | 961e2f42 | No violation |

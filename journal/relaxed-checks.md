@@ -522,7 +522,7 @@ An asterisk marks a change that its author had not declared.
 | `TestSurvivingEffectsBelongToOnePath` accepts a suspension after a re-drive has reached a `carrierNode` | Accepted. That node is new, its result really changes, and the effects are still checked |
 | \* `known/stalled-handshakes-block-peers` forces `init`, and ignores an error of a submission | As strict. Every call must still arrive within 10 s |
 | \* `TestBodyThatItsTypeCannotHoldIsRefused` lost the accepted inputs `2.50e7` and `null` for a number | The first is restored. The second is now refused on purpose |
-| \* `TestTimeArgumentComparesWithEveryStoredLayout` no longer requires that a scanned time equals its own row | **Looser.** That part of the fix was reverted, and [remains open](bug-time-equality-misses-current-timestamp.md) |
+| \* `TestTimeArgumentComparesWithEveryStoredLayout` no longer requires that a scanned time equals its own row | **Looser.** That part of the fix was reverted, and [remains open](bugs/time-equality-misses-current-timestamp.md) |
 | `empty-hook-makes-redrive-charge-twice` returns `ErrEffectKept` from its hook | Same assertion, and it follows the new advice as it did the old. A hook that undoes nothing and returns nil still makes a re-drive charge twice |
 | Two reproductions about retirement force `init`; `wrong-backup-displaces-right-one` lets the node refuse the wrong file | As strict. Their expected results are unchanged |
 | `late-service-confirms-empty-database` waits 8 s before the volumes are lost | **Looser.** The bug remains for a loss in the first seconds after a service is added |
@@ -531,7 +531,7 @@ The reviewer's own changes are below and in [flaky tests](flaky-tests.md).
 
 ## Restoring the loosened safety checks
 
-The checks that had been loosened up to 0579392 were tried again. One hid a bug: [a discarded replica could not be forced](bug-discarded-replica-cannot-be-forced.md).
+The checks that had been loosened up to 0579392 were tried again. One hid a bug: [a discarded replica could not be forced](bugs/discarded-replica-cannot-be-forced.md).
 
 | Loosened check | Now |
 |---|---|
@@ -554,7 +554,7 @@ The checks that had been loosened up to 0579392 were tried again. One hid a bug:
 
 Three later changes were also reviewed by a model that had not written them. `TestNodeThatCannotReadTheFormatStopsTheRollout` now waits for each
 node's report, and `restores/wrong-backup-displaces-right-one` accepts a refused start. Both are as strict. `TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck`
-waited for a confirmed call before its kill, which avoided a stall. It was restored with the fix of `bug-first-claim-waits-for-own-node.md`.
+waited for a confirmed call before its kill, which avoided a stall. It was restored with the fix of `bugs/first-claim-waits-for-own-node.md`.
 
 These timing and scale checks are still loosened:
 
@@ -624,7 +624,7 @@ It had written none of them, and judged from the diffs.
 
 | Change | Verdict |
 |---|---|
-| `hung-migration-keeps-instance` uses a second executable (3b8821e1) | **Looser.** The original input still fails, and is now [its own case](bug-hung-migration-of-one-executable-keeps-instance.md) |
+| `hung-migration-keeps-instance` uses a second executable (3b8821e1) | **Looser.** The original input still fails, and is now [its own case](bugs/hung-migration-of-one-executable-keeps-instance.md) |
 | `large-queries-exhaust-memory` stops at the limit (b9259fb0) | As strict. Peak RSS is monotonic, and a pass still requires all 64 replies |
 | Two HTTP tests run serially (b16a9626) | The same assertions, with less contention. One stays serial, although the message of 7cf01cfd says that both are parallel |
 | HTTP tests wait for their instances (7cf01cfd) | **Slightly narrower:** none sends a request before the instance runs. Accepted, since 503 is right there |
@@ -675,13 +675,13 @@ It judged these from their diffs.
 
 | Change | Verdict |
 |---|---|
-| The replaced test of `SenderAdmission` (e7a5f1c7) | **Looser**, as above. Two assertions also went, which `maxSenderDelay` covers indirectly. Its mixes missed [two](bug-receiver-that-cancels-deadlocks-shard-move.md) [stalls](bug-waiting-node-sender-deadlocks-shard-move.md) |
+| The replaced test of `SenderAdmission` (e7a5f1c7) | **Looser**, as above. Two assertions also went, which `maxSenderDelay` covers indirectly. Its mixes missed [two](bugs/receiver-that-cancels-deadlocks-shard-move.md) [stalls](bugs/waiting-node-sender-deadlocks-shard-move.md) |
 | The audit's `sameInstanceHolds` (498f8612) | **Looser.** Any removal in the run enables the exception. An attempt at the earlier callee passes even after its release, so the audit cannot detect the fixed bug |
 | The control of `compensation-writes-to-former-owner` | **Weaker:** no path declines between release and copy. As strict on the trigger path |
 | The restored input of `hung-migration-keeps-instance` (61d0c5d8) | As strict |
 | `TestRolledBackPairWaitsForThirdNode` (9eca02e7) | Stricter, by one more required text |
 
-Afterwards, and without a second reader, `TestWaitAndCancelEndWithRemovalOfInstance` came to require `commit_unknown` instead of `unknown_call`, which [was the bug](bug-brief-omission-ends-wait.md).
+Afterwards, and without a second reader, `TestWaitAndCancelEndWithRemovalOfInstance` came to require `commit_unknown` instead of `unknown_call`, which [was the bug](bugs/brief-omission-ends-wait.md).
 
 ## Review by the model tester `last`
 
@@ -693,7 +693,7 @@ Afterwards, and without a second reader, `TestWaitAndCancelEndWithRemovalOfInsta
 | `remaining/failed-compensation-selects-fallback` | **Looser** in the state, and right: `done` required the fallback. It omits the remedy, which the tester measured: done, with one charge |
 | `files/vacuum-after-crash-stops-only-replica` | **Looser** than the tester's version, and justified: it accepts an outage until `adopt`, since the log can have commits that the file lacks. It does not cover `adopt` of such a file |
 
-Afterwards, and without a second reader, `TestCancelPlanKeepsOrderOfIDs` came to expect the unbound call of a method before its bound one, since the former order [was the bug](bug-cancel-by-ids-starts-waiting-calls.md).
+Afterwards, and without a second reader, `TestCancelPlanKeepsOrderOfIDs` came to expect the unbound call of a method before its bound one, since the former order [was the bug](bugs/cancel-by-ids-starts-waiting-calls.md).
 
 ## Checks that changed with the last fixes of cancels and windows
 
@@ -703,7 +703,7 @@ The model tester `windows` had written none of them.
 |---|---|
 | `TestWaitAndCancelEndWithRemovalOfInstance` requires `commit_unknown` (1d0a790a) | As strict. The former code denied a call that could still take effect |
 | Two tests fill a window with a quarter of the payload (df3d9949) | As strict |
-| `TestCancelPlanKeepsOrderOfIDs` expects a method's unbound call first (c301b379) | Exact, but the order that it gave up [had a use](bug-cancel-by-ids-precedes-handler-of-same-method.md) |
+| `TestCancelPlanKeepsOrderOfIDs` expects a method's unbound call first (c301b379) | Exact, but the order that it gave up [had a use](bugs/cancel-by-ids-precedes-handler-of-same-method.md) |
 
 The handler of `TestRefusedChildFailsParentWithoutFallback` marks its error as permanent since b16c853b. That has no second reader.
 
@@ -729,4 +729,4 @@ The model testers `crashes` and `members` judged these from their diffs, and had
 | `TestTransactionFunctionCannotUseOtherInstances` repeats its outer `Update` | As strict on `ErrInTransaction`. It misses a needless `ErrMoved` | |
 | `TestLargeMigrationReachesFollowersOutsideTheSharedLog` binds its bytes; `TestRandomBitFlipsGiveNoWrongValue` has a timeout per flip; `TestPageShowsStepsWithTimes` allows a date; `TestBlockedWriterIsLoggedAndFailsLiveness` waits for its pattern; `.ci/run` has background steps (961e2f42) | As strict | |
 | `TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod` expects its empty batch last (0f04a60b; also read by the third model) | As strict. The comparison is exact, the order is the same, and the awaited call is still withheld | |
-| `Loss.ReportedCalls` in the checker ([the defect](bug-checker-misses-late-lost-child.md); read only by the third model) | **Looser,** and right: G8 permits a reported loss. It waives only the start time, for the reported ids, and its test refuses another id. It trusts the library's report, so a call that is wrongly reported as lost is excused too | |
+| `Loss.ReportedCalls` in the checker ([the defect](bugs/checker-misses-late-lost-child.md); read only by the third model) | **Looser,** and right: G8 permits a reported loss. It waives only the start time, for the reported ids, and its test refuses another id. It trusts the library's report, so a call that is wrongly reported as lost is excused too | |

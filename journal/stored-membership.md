@@ -65,7 +65,7 @@ The `operator` scenario failed 96 of 200 seeds on b70e4a4. Readiness and the res
 | A restart stopped an instance (a real-process test) | The node left during a joint configuration, whose former voters were it and one other | It waits for the end of that |
 | No commit for 9.6 s while a node pool was replaced (the testbed) | Leaving nodes stopped their kernels, and then waited for the new nodes' DNS | A node that waits runs its instances unless a voter stays |
 | The third of three nodes left with nil, lost its disk, and a reboot of another then needed `force` (an audit) | With no node to take its copies, it stayed a voter | It is demoted first, and keeps its copies as a learner. The price: after a full stop in turn, the last two nodes must both start |
-| Three of five nodes lost the file, saw only each other in DNS, and drew a second id (an audit) | That looks like the end of an upgrade | A formed service draws no id within 5 minutes of a death. A longer partition needs the [second copy of the id](bug-a29-lost-membership-files-split-service.md) |
+| Three of five nodes lost the file, saw only each other in DNS, and drew a second id (an audit) | That looks like the end of an upgrade | A formed service draws no id within 5 minutes of a death. A longer partition needs the [second copy of the id](bugs/a29-lost-membership-files-split-service.md) |
 | Three scripted tests changed their results | Reading an instance's peers delayed every start by one turn of the writer | It runs in the background, and only beside a service with an instance count |
 
 ## What remains

@@ -4,7 +4,7 @@ import "slices"
 
 // One time has several stored texts: that of an argument, and those of CURRENT_TIMESTAMP, CURRENT_DATE and the date functions. A time
 // argument that bounds a range is bound as the least or the greatest of them. The statement keeps its operators, and so its query plan
-// (journal/bug-c19-timestamp-comparison.md).
+// (journal/bugs/c19-timestamp-comparison.md).
 
 // timeText selects one of the texts of a time.
 type timeText uint8

@@ -1,6 +1,6 @@
 """Creates two histories of one group, each with three voters and confirmed commits, and then repairs the network.
 
-FORK=growth starts from a service of one node, which journal/bug-a19 lists as remaining, so the histories have different GrowthIDs.
+FORK=growth starts from a service of one node, which journal/bugs/a19 lists as remaining, so the histories have different GrowthIDs.
 The control keeps the old image stopped during the partition."""
 from cluster import *
 

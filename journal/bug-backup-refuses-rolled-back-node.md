@@ -1,8 +1,0 @@
-# `backup` refused the replica of a node that was rolled back
-
-- **Found by:** the model tester `sectors`. It was a regression of [the check for stale replicas](bug-stale-follower-backup-looks-current.md).
-- **Symptom:** After an upgrade and a rollback to 0579392, the new `callkernel backup` refused that node's healthy replicas.
-- **Cause:** `PATH-current-lock` outlasted the rollback, and 0579392 never locks it.
-- **Fix:** A clean close removes the file. After a crash and a rollback it remains, and the error of `backup` says to delete it.
-- **Rejected:** Testing `PATH-lock` to tell a running 0579392 from a crashed node. That test could fail the start of a node with `database_locked`.
-- **Tests:** `TestBackupDoesNotWaitForReplicaOfEarlierRelease` and `testdata/bugs/sectors/backup-refuses-rolled-back-node`, which was seen failing without the fix.

@@ -1,7 +1,0 @@
-# A bulk cancel of a parent started the charge that followed it
-
-- **Found by:** the model tester `undoing`. It was a regression of 98629d60, [the order by submitters](bug-filter-cancel-precedes-waiting-handler.md).
-- **Symptom:** A charge was held back for its submitter, while its predecessor, which had a selected child, was cancelled. The charge committed in 5 of 5 rounds.
-- **Cause:** To avoid a deadlock, `listReadyCalls` never held back an ancestor for its successors.
-- **Fix:** Only the ancestor of a call that has yet to start is exempt. A submitted call behind such an ancestor goes first, unless its submitter waits for it.
-- **Test:** `TestCancelPlanStartsNoSubmittedSuccessor` and `testdata/bugs/undoing/bulk-cancel-of-parent-starts-other-charge`.

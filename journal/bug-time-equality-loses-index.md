@@ -1,7 +1,0 @@
-# A lookup by a time argument read most of the table
-
-- **Found by:** the model tester `values`.
-- **Symptom:** 0.1 ms became 26 to 320 ms with 200,000 rows.
-- **Cause:** 95ac3b63 turned `=` into an `IN` of five texts, or gave it a collation that no index has.
-- **Fix:** Only the text of an argument changes now: [bug-c19-timestamp-comparison.md](bug-c19-timestamp-comparison.md).
-- **Test:** `TestTimeComparisonHasTheQueryPlanOfAString`, and `testdata/bugs/values/time-equality-loses-index`.
