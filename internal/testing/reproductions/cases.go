@@ -11,11 +11,12 @@ import (
 
 const (
 	casesDirectory      = "testdata/bugs"
+	knownIssuesPath     = "docs/known-issues.md"
 	scriptName          = "run.sh"
 	knownIssuesSelector = "known-issues"
 )
 
-var caseLinkPattern = regexp.MustCompile(`\]\((` + casesDirectory + `/[^)]+)\)`)
+var caseLinkPattern = regexp.MustCompile(`\]\(\.\./(` + casesDirectory + `/[^)]+)\)`)
 
 type testCase struct {
 	directory string
@@ -65,18 +66,16 @@ func listCases(module fs.FS, selectors []string, includesControls bool) ([]testC
 	return cases, nil
 }
 
-// listKnownIssues returns the directories of the cases that README.md links under "Known issues".
+// listKnownIssues returns the directories of the cases that knownIssuesPath links.
 func listKnownIssues(module fs.FS) ([]string, error) {
-	readme, err := fs.ReadFile(module, "README.md")
+	page, err := fs.ReadFile(module, knownIssuesPath)
 	if err != nil {
 		return nil, err
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	var directories []string
-	for _, match := range caseLinkPattern.FindAllStringSubmatch(section, -1) {
+	for _, match := range caseLinkPattern.FindAllStringSubmatch(string(page), -1) {
 		if _, err := fs.Stat(module, path.Join(match[1], scriptName)); err != nil {
-			return nil, fmt.Errorf("a known issue in README.md has no script: %w", err)
+			return nil, fmt.Errorf("a known issue in %s has no script: %w", knownIssuesPath, err)
 		}
 		directories = append(directories, match[1])
 	}

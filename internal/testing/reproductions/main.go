@@ -1,8 +1,8 @@
-// Command reproductions runs the scripts in testdata/bugs, each of which reproduces a bug on real processes. A script that the
-// section "Known issues" of README.md links must show its bug, and every other one must pass. A harness error is a failure.
+// Command reproductions runs the scripts in testdata/bugs, each of which reproduces a bug on real processes. A script that
+// docs/known-issues.md links must show its bug, and every other one must pass. A harness error is a failure.
 //
 // Run it as root on Linux, from the module's root directory. Arguments select the cases whose names contain one of them, and
-// "known-issues" selects those of the README.
+// "known-issues" selects those of that page.
 package main
 
 import (

@@ -12,7 +12,7 @@ import (
 
 func TestOnlyKnownIssuesAreExpectedToFail(t *testing.T) {
 	module := fstest.MapFS{
-		"README.md": {Data: []byte("# a\n## Known issues\n[test](testdata/bugs/a/open)\n## Other\n[test](testdata/bugs/a/fixed)\n")},
+		knownIssuesPath: {Data: []byte("# Known issues\n[test](../testdata/bugs/a/open), unlike testdata/bugs/a/fixed\n")},
 
 		"testdata/bugs/a/fixed/run.sh":   {},
 		"testdata/bugs/a/harness/run.sh": {},
@@ -34,7 +34,7 @@ func TestOnlyKnownIssuesAreExpectedToFail(t *testing.T) {
 	require.ErrorContains(t, err, "has no script")
 }
 
-func TestEveryKnownIssueOfTheReadmeHasItsScript(t *testing.T) {
+func TestEveryKnownIssueHasItsScript(t *testing.T) {
 	_, err := listKnownIssues(os.DirFS("../../.."))
 	require.NoError(t, err)
 }
