@@ -91,7 +91,7 @@ func TestChangedTypeIsNeverDecodedSilently(t *testing.T) {
 		sent, target any
 		expected     string
 	}{
-		"rename":                {price, newPrice{}, `has the field "cents", which callkernel_test.newPrice lacks, and lacks its field "amount_cents"`},
+		"rename":                {price, newPrice{}, `has the field "cents", which apitest_test.newPrice lacks, and lacks its field "amount_cents"`},
 		"rollback":              {newPrice{1}, oldPrice{}, `"amount_cents"`},
 		"omitempty":             {price, optionalPrice{}, `"amount_cents"`},
 		"omitempty at sender":   {optionalPrice{1}, oldPrice{}, `"amount_cents"`},
