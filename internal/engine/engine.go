@@ -81,6 +81,8 @@ type Engine struct {
 	isDraining    atomic.Bool
 	// committedSchemaVersion is the result of GetSchemaVersion.
 	committedSchemaVersion atomic.Int64
+	// committedFormatVersion is the database format that HasFormat compares with.
+	committedFormatVersion atomic.Int64
 	// done is closed once the database is closed.
 	done chan struct{}
 

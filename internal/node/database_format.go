@@ -18,10 +18,13 @@ func (n *Node) getMaxDatabaseFormat() int {
 	return min(max(n.record.DatabaseFormat, record.EnvelopeFormat), record.FormatVersion)
 }
 
+// hasFormat reports whether every node of the service is known to read the database format version. It requires the mutex.
+func (n *Node) hasFormat(version int) bool { return n.record.DatabaseFormat >= version }
+
 // raiseDatabaseFormat writes this release's format into the record once every node that is not dead has reported it. An
 // earlier release drops that field, so its digest would differ from then on.
 func (n *Node) raiseDatabaseFormat() {
-	if n.record.Deployment != 0 && n.record.DatabaseFormat < record.FormatVersion && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
+	if n.record.Deployment != 0 && !n.hasFormat(record.FormatVersion) && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
 		!slices.ContainsFunc(n.members.listMembers(responseTimeout), mayHaveOlderFormat) && !n.hasLiveNode(mayHaveOlderFormat) && !n.needsDeadNodes() {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: record.FormatVersion}))
 	}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"errors"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -9,7 +11,35 @@ import (
 
 // A replicated database keeps its format while a node that reads no later one may have to run it (journal/payload-envelope.md).
 
+var errFormatRaised = errors.New("the database format was raised, so the session restarts with a later wire format version")
+
 func (m *Machine) hasFormat(version int) bool { return m.formatVersion.Get() >= version }
+
+// GetFormatVersion returns the format of the database in the current transaction.
+func (m *Machine) GetFormatVersion() int { return m.formatVersion.Get() }
+
+// hasVersion reports whether both sides have offered the wire format version. It requires the peer's Hello.
+func (s *session) hasVersion(version uint64) bool {
+	return min(s.offeredVersion, s.hello.MaxVersion) >= version
+}
+
+// updateOfferedVersion derives the wire format version of new sessions from the committed database format. The version of a
+// session never changes, so it closes those that have offered an earlier one. Only Release may call it.
+func (m *Machine) updateOfferedVersion() {
+	version := uint64(wire.DecisionVersion)
+	if m.hasFormat(record.Format8) {
+		version = wire.Version6
+	}
+	if version == m.outputs.offeredVersion {
+		return
+	}
+	m.outputs.offeredVersion = version
+	for _, s := range m.listSessions() {
+		if s.offeredVersion != 0 {
+			m.closeSession(s, errFormatRaised)
+		}
+	}
+}
 
 func (m *Machine) advanceFormat() {
 	if m.hasFormat(record.FormatVersion) {

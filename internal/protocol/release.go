@@ -33,6 +33,8 @@ type outputs struct {
 	wasReady, couldExecute bool
 	frame                  sessionstate.FrameBuffer
 	lastSessionID          uint64
+	// offeredVersion is the Hello.MaxVersion of new sessions.
+	offeredVersion uint64
 	// call and status are scratch space for the frequent messages, which would otherwise be allocated.
 	call   wire.Call
 	status wire.Status
@@ -57,6 +59,7 @@ func (m *Machine) Release() {
 		return
 	}
 	out := &m.outputs
+	m.updateOfferedVersion()
 	m.advanceHandshakes()
 	if canExecute := m.canExecute(); canExecute != out.couldExecute {
 		out.couldExecute = canExecute

@@ -8,7 +8,7 @@ import (
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = DecisionFormat
+const FormatVersion = Format8
 
 // The format versions that a replicated database reaches while it runs.
 const (
@@ -18,6 +18,8 @@ const (
 	SummaryFormat = 6
 	// DecisionFormat allows the fields that store decisions and obligations, which earlier releases derive from the running process.
 	DecisionFormat = 7
+	// Format8 is the first format that release b445def9 refuses. A database gets it when the format gate of its service opens.
+	Format8 = 8
 )
 
 // Storage is the machine's view of the current transaction.

@@ -11,7 +11,7 @@ import (
 // The wire format versions that this build speaks.
 const (
 	MinVersion = 2
-	MaxVersion = DecisionVersion
+	MaxVersion = Version6
 )
 
 // EnvelopeVersion is the first version whose payloads can be sealed by package envelope.
@@ -19,6 +19,9 @@ const EnvelopeVersion = 4
 
 // DecisionVersion is the first version with the fields that database format 7 stores.
 const DecisionVersion = 5
+
+// Version6 is the first version that release b445def9 does not speak. An instance offers it only once its database has format 8.
+const Version6 = 6
 
 // Frame is the unit that a connection carries: a header and any number of messages.
 type Frame struct {
