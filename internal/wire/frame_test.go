@@ -181,7 +181,7 @@ func TestHelloWithoutCommonVersion(t *testing.T) {
 	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
 	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
-	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 2 to 5")
+	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 2 to 6")
 }
 
 func FuzzDecodeFrame(f *testing.F) {
