@@ -39,7 +39,7 @@ func (m *Machine) inheritRun(r *run) {
 		}
 	}
 	if !r.AwaitsOutcome {
-		m.closeRun(r)
+		m.closeRun(r, false)
 	}
 }
 
@@ -68,12 +68,12 @@ func (m *Machine) settleAbandonedRun(r *run, state base.State) {
 	case state == base.StateInDoubt:
 		m.log.logger.Warn("the work of an abandoned run is not undone, because its call was sent again or its caller has no record of it",
 			"call", r.CallID, "method", r.Method.String())
-		m.closeRun(r)
+		m.closeRun(r, false)
 	case state != base.StateDone && r.mayHaveAbortHook():
 		r.State, r.AbortPending = state, true
 		m.scheduleTask(&r.task)
 	default:
-		m.closeRun(r)
+		m.closeRun(r, false)
 	}
 }
 
