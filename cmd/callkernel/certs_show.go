@@ -5,12 +5,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/textfile"
 )
 
 // certificateInfo describes one certificate of a file.
@@ -44,7 +44,7 @@ func (c *cli) printCertificates(files ...string) error {
 }
 
 func readCertificates(file string) (infos []certificateInfo, err error) {
-	content, err := os.ReadFile(file)
+	content, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/textfile"
 )
 
 const (
@@ -145,8 +146,8 @@ func createKeyPair(template *x509.Certificate, key *ecdsa.PrivateKey, validity t
 }
 
 func readKeyPair(certFile, keyFile string) (pair KeyPair, err error) {
-	if pair.CertPEM, err = os.ReadFile(certFile); err == nil {
-		pair.KeyPEM, err = os.ReadFile(keyFile)
+	if pair.CertPEM, err = textfile.Read(certFile); err == nil {
+		pair.KeyPEM, err = textfile.Read(keyFile)
 	}
 	return pair, err
 }

@@ -72,6 +72,22 @@ func TestDerivedAuthoritiesTrustOnlyTheSameSecret(t *testing.T) {
 	require.ErrorContains(t, verifyServer(t, config, issueFiles("second")), "unknown authority")
 }
 
+func TestLoadCredentialsAcceptsByteOrderMarkAndUTF16(t *testing.T) {
+	for name, encode := range map[string]func(text string) string{
+		"byte_order_mark": func(text string) string { return "\ufeff" + text },
+		"utf16":           func(text string) string { return "\xfe\xff\x00" + strings.Join(strings.Split(text, ""), "\x00") },
+	} {
+		files := certstest.IssueFiles(t, certstest.NewAuthority(t), certs.RoleInstance, "a")
+		for _, path := range []string{files.CAFile, files.CertFile, files.KeyFile} {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, []byte(encode(string(content))), 0o600))
+			_, err = certs.LoadCredentials(files.CAFile, files.CertFile, files.KeyFile)
+			require.NoError(t, err, "%s in %s", name, path)
+		}
+	}
+}
+
 func TestLoadCredentialsRefusesInvalidFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		own := certstest.IssueFiles(t, certstest.NewAuthority(t), certs.RoleInstance, "a")

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/gulmarfreight/callkernel/internal/textfile"
 )
 
 // The YAML library takes about 170 bytes for each value, compares each key of a mapping with every other, and repeats what an
@@ -19,19 +21,23 @@ const (
 	nodeBytes        = 32
 )
 
-// checkText bounds the number of values before they are parsed. Each value but the first follows or precedes a separator.
-func checkText(data []byte) error {
+// decodeText returns data as UTF-8. It bounds the number of values before they are parsed: each but the first follows or precedes a separator.
+func decodeText(data []byte) ([]byte, error) {
 	if len(data) > maxFileBytes {
-		return fmt.Errorf("the file exceeds the limit of %d bytes", maxFileBytes)
+		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxFileBytes)
+	}
+	data, err := textfile.Decode(data)
+	if err != nil {
+		return nil, err
 	}
 	separatorCount := 0
-	for _, separator := range []string{",", ":", "?", "[", "{", "- ", "-\t", "\n", "\r", "\u0085", "\u2028", "\u2029", "-\x00 "} { // The last is UTF-16.
+	for _, separator := range []string{",", ":", "?", "[", "{", "- ", "-\t", "\n", "\r", "\u0085", "\u2028", "\u2029"} {
 		separatorCount += bytes.Count(data, []byte(separator))
 	}
 	if separatorCount > maxSeparatorCount {
-		return fmt.Errorf("the file has %d line breaks and separators of values; the limit is %d", separatorCount, maxSeparatorCount)
+		return nil, fmt.Errorf("the file has %d line breaks and separators of values; the limit is %d", separatorCount, maxSeparatorCount)
 	}
-	return nil
+	return data, nil
 }
 
 // checkTree subtracts the size of node from spareBytes.

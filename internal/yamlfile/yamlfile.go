@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"regexp"
 	"strings"
 
@@ -66,10 +67,11 @@ func Load(path string, target any) (*File, error) {
 }
 
 // Decode decodes the single document in data into target, whose fields keep their values where
-// the document has no key. Unknown keys, duplicate keys and an empty document are errors. Errors
-// start with name and have CodeInvalidArgument.
+// the document has no key. Unknown keys, duplicate keys, an empty document, a key without its scalar
+// value and an ambiguous number are errors. Errors start with name and have CodeInvalidArgument.
 func Decode(name string, data []byte, target any) (*File, error) {
-	if err := checkText(data); err != nil {
+	data, err := decodeText(data)
+	if err != nil {
 		return nil, convertError(name, err)
 	}
 	decoder, content := yaml.NewDecoder(bytes.NewReader(data)), document{target: target}
@@ -101,7 +103,10 @@ func (d *document) UnmarshalYAML(decode func(any) error) error {
 	if err := checkTree(d.root.node, 0, new(maxExpandedBytes)); err != nil {
 		return err
 	}
-	return decode(d.target)
+	if err := decode(d.target); err != nil {
+		return err
+	}
+	return checkValues("", d.root.node, reflect.TypeOf(d.target))
 }
 
 type nodeReference struct{ node *yaml.Node }

@@ -67,3 +67,25 @@ func TestMissingFile(t *testing.T) {
 	_, err := Load(filepath.Join(t.TempDir(), "missing.yaml"), new(settings))
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+func TestValueIsNotMisread(t *testing.T) {
+	for text, expected := range map[string]string{
+		"count: 016":                         ":1: key \"count\" has `016`, which YAML reads as an octal number",
+		"count: +0_16":                       ":1: key \"count\" has `+0_16`, which YAML reads as an octal number",
+		"count: 1.024":                       ":1: key \"count\" needs an integer in plain digits, found `1.024`",
+		`{"count": 1.000}`:                   ":1: key \"count\" needs an integer in plain digits, found `1.000`",
+		"count:\ntimeout: 1s":                `:1: key "count" has no value`,
+		"timeout: null":                      `:1: key "timeout" has no value`,
+		"items:\n- size: 1\n  name: ~":       `:3: key "name" has no value`,
+		"items:\n- {name: &a 010, size: *a}": ":2: key \"size\" has `010`",
+		"items:\n- <<: [{size: 2.5}]":        ":2: key \"size\" needs an integer",
+		"c\x00o\x00":                         ": the text has NUL characters",
+	} {
+		_, err := Decode("a.yaml", []byte(text), new(settings))
+		require.ErrorContains(t, err, "a.yaml"+expected, "%q", text)
+	}
+	for _, text := range []string{"count: 0", "count: -10", "count: 1_024", "items:\n# none", "items:\n- name: 016", `items: [{name: ""}]`, "timeout: 05s"} {
+		_, err := Decode("a.yaml", []byte(text), new(settings))
+		require.NoError(t, err, "%q", text)
+	}
+}
