@@ -30,6 +30,10 @@ type Config struct {
 	TLS *TLSConfig
 	// Insecure selects plain TCP, on which any process can read calls and claim any name.
 	Insecure bool
+	// Development creates the service without "callkernel init" and a lock, for quick starts and tests. The service then starts
+	// empty whenever its disks are, so never use it for data that matters. It needs Insecure, a loopback ListenAddress or an
+	// authority from "callkernel certs init --development", and refuses the peers and disks of a service that init has created.
+	Development bool
 
 	// Logger receives warnings and errors. Default: slog.Default().
 	Logger *slog.Logger
@@ -108,12 +112,13 @@ func (c *Config) buildCommonOptions(ctx context.Context) (options node.Options, 
 		return options, err
 	}
 	options = node.Options{
-		GetDirectory: c.Directory.getSnapshot,
-		Subscribe:    c.Directory.subscribe,
-		Resolver:     c.Resolver,
-		Environment:  base.GetEnvironment(ctx),
-		Logger:       cmp.Or(c.Logger, slog.Default()),
-		Interceptor:  c.Interceptor,
+		GetDirectory:  c.Directory.getSnapshot,
+		Subscribe:     c.Directory.subscribe,
+		Resolver:      c.Resolver,
+		Environment:   base.GetEnvironment(ctx),
+		Logger:        cmp.Or(c.Logger, slog.Default()),
+		Interceptor:   c.Interceptor,
+		IsDevelopment: c.Development,
 	}
 	options.Limits, err = c.buildLimits(options.Environment)
 	if err == nil && c.TLS != nil && options.Environment.Network == nil {

@@ -1,6 +1,7 @@
 package callkernel
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,10 +57,12 @@ type Directory struct {
 	snapshot atomic.Pointer[directory.Snapshot]
 
 	// mutex serializes updates, so that an earlier read of the file never replaces a later one. It
-	// also guards history and subscribers.
+	// also guards the remaining fields.
 	mutex       sync.Mutex
 	history     directory.ServiceHistory
 	subscribers []*func()
+	// stopPolling ends pollLocks, which runs while a directory with a path has subscribers.
+	stopPolling context.CancelFunc
 }
 
 // NewDirectory returns a directory of instances, or an error that names the invalid one.
@@ -77,6 +80,9 @@ func NewDirectoryWithServices(services []Service, instances ...Instance) (*Direc
 }
 
 // LoadDirectory reads a directory from a YAML or JSON file. An error names the line and the cause.
+//
+// It also reads the lock of each service from the file PATH.SERVICE.lock, which "callkernel init" writes. Those files are polled
+// while a node uses the directory. A missing or invalid one is no error here, and affects only its service.
 //
 //	instances:
 //	  - name: payments-1
@@ -166,11 +172,16 @@ func (d *Directory) updateSnapshot(buildSnapshot func() (*directory.Snapshot, er
 	if err != nil {
 		return err
 	}
+	d.publishSnapshot(d.attachLocks(snapshot))
+	return nil
+}
+
+// publishSnapshot requires d.mutex.
+func (d *Directory) publishSnapshot(snapshot *directory.Snapshot) {
 	d.snapshot.Store(snapshot)
 	for _, onChange := range d.subscribers {
 		(*onChange)()
 	}
-	return nil
 }
 
 // subscribe registers onChange to be called after each update, in subscription order. onChange runs
@@ -178,11 +189,19 @@ func (d *Directory) updateSnapshot(buildSnapshot func() (*directory.Snapshot, er
 func (d *Directory) subscribe(onChange func()) (unsubscribe func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.subscribers = append(d.subscribers, &onChange)
+	if d.subscribers = append(d.subscribers, &onChange); d.path != "" && d.stopPolling == nil {
+		var ctx context.Context
+		ctx, d.stopPolling = context.WithCancel(context.Background())
+		go d.pollLocks(ctx)
+	}
 	return func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		d.subscribers = slices.DeleteFunc(d.subscribers, func(subscriber *func()) bool { return subscriber == &onChange })
+		if len(d.subscribers) == 0 && d.stopPolling != nil {
+			d.stopPolling()
+			d.stopPolling = nil
+		}
 	}
 }
 

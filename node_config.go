@@ -47,6 +47,7 @@ type NodeConfig struct {
 	Resolver                *net.Resolver
 	TLS                     *TLSConfig
 	Insecure                bool
+	Development             bool
 	Logger                  *slog.Logger
 	Interceptor             Interceptor
 	Retention               time.Duration
@@ -68,7 +69,7 @@ func (c NodeConfig) getKernelConfig() Config {
 		Interceptor: c.Interceptor, Retention: c.Retention, RetentionBytes: c.RetentionBytes, IdempotencyKeyRetention: c.IdempotencyKeyRetention,
 		FailureRetention: c.FailureRetention, FailureRetentionBytes: c.FailureRetentionBytes,
 		MaxPayloadBytes: c.MaxPayloadBytes, MaxBacklogCalls: c.MaxBacklogCalls, RejectionTimeout: c.RejectionTimeout,
-		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes,
+		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes, Development: c.Development,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -104,6 +105,12 @@ func (s Service) validateFields(nodeCount int) (key string, err error) {
 }
 
 func (s Service) formatInstanceName(index int) string { return s.Name + "." + strconv.Itoa(index) }
+
+// hasInstanceName reports whether name is that of an instance that the count of s defines.
+func (s Service) hasInstanceName(name string) bool {
+	index, err := strconv.Atoi(strings.TrimPrefix(name, s.Name+"."))
+	return err == nil && index >= 0 && index < s.Instances && name == s.formatInstanceName(index)
+}
 
 // deriveInstances assigns shards by index. Services store their rows by that assignment, so it never changes.
 func (s Service) deriveInstances() []Instance {

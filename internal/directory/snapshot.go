@@ -33,6 +33,7 @@ type Snapshot struct {
 	names     []string
 	entries   map[string]entry
 	services  map[string]service
+	locks     Locks
 }
 
 type entry struct {
