@@ -37,6 +37,9 @@ func ParseTicks(expression string, location *time.Location) (*Ticks, error) {
 	parser := cron.MustNewParser(fields | cron.Descriptor | cron.Extended | cron.DowOrDom).WithMaxSearchYears(maxSearchYears)
 	parsed, err := parser.Parse(expression)
 	if err == nil {
+		err = checkFields(expression)
+	}
+	if err == nil {
 		parsed, err = parser.Parse(expandWrappingWeekdays(expression))
 	}
 	if err != nil {

@@ -78,6 +78,25 @@ func TestInvalidExpressionsAreRefused(t *testing.T) {
 	}
 }
 
+func TestTextThatItsFieldDoesNotAllowIsRefused(t *testing.T) {
+	for expression, expectedField := range map[string]string{
+		"0 12 * * ? *": "month", "0/15 * * * ? *": "month", "0 12 ? * MON-FRI *": "", "? * * * *": "minute", "? 0 0 * * *": "second",
+		"0 12 ? * * *": "hour", "TZ=UTC 0 ? * * *": "hour", "0 0 ?/2 * *": "day of month", "0 0 * * ?,MON": "day of week",
+		"0 0 ?-5 * *": "day of month", "*-30 * * * *": "minute", "0 1,*-6/2 * * *": "hour", "0 0 * * *-FRI": "day of week",
+		"0,,30 * * * *": "minute", "0 0 1, * *": "day of month",
+	} {
+		_, err := ParseTicks(expression, nil)
+		require.Equal(t, base.CodeInvalidArgument, base.GetCode(err), expression)
+		if expectedField != "" { // Otherwise the library refuses it.
+			require.ErrorContains(t, err, "the "+expectedField+" field", expression)
+		}
+	}
+	for _, expression := range []string{"0 12 * * ?", "0 0 12 ? * MON", "CRON_TZ=UTC 0 0 12 * * ?", "TZ=UTC @daily", "*/5 1-3,7 L-2 * *"} {
+		_, err := ParseTicks(expression, nil)
+		require.NoError(t, err, expression)
+	}
+}
+
 func TestLatestTickEqualsThatOfLinearSearch(t *testing.T) {
 	start := parseTime(t, "2027-03-20 00:00 +0000")
 	for _, expression := range []string{"*/7 * * * *", "30 2 * * *", "* * 9 * * MON", "0 0 1 * *"} {
