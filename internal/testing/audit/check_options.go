@@ -22,15 +22,7 @@ func (k *checker) checkSameInstance(c *call) {
 	}
 	for _, attempt := range c.events[attemptStarted] {
 		isOnSameInstance := func(row event) bool { return row.Instance == attempt.Instance }
-		earlier := k.callsByToken[c.SameInstanceAs]
-		isSame := earlier.countEvents(effectRow, isOnSameInstance) > 0
-		if !isSame && earlier.RoutingKey != "" && len(k.removals) > 0 { // The shard may have moved, so the attempt must be at its owner.
-			keyed, keyedPlan := *c, *c.plan
-			keyed.plan, keyedPlan.RoutingKey = &keyedPlan, earlier.RoutingKey
-			k.checkRoutingKey(&keyed, attempt)
-			continue
-		}
-		k.observe(sameInstanceHolds, c.Token, isSame)
+		k.observe(sameInstanceHolds, c.Token, k.callsByToken[c.SameInstanceAs].countEvents(effectRow, isOnSameInstance) > 0)
 	}
 }
 

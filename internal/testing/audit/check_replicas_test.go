@@ -59,41 +59,6 @@ func listRegisterCases() []violationCase {
 	}
 }
 
-// listReleaseCases gives the shard of key "k" from "owner" to "caller" and back, while the run of "b" is open at "caller".
-func listReleaseCases() []violationCase {
-	planCall := func(token, parent string) event {
-		return event{Kind: callPlanned, Token: token, Plan: &plan{Token: token, Parent: parent, RoutingKey: "k", ChildCount: 1}}
-	}
-	buildEvents := func(isOpen bool, last ...event) []event {
-		events := []event{
-			{Kind: attemptStarted, Instance: "owner"}, {Kind: faultStarted, Token: "-", Instance: "owner", Value: removalFaultName},
-			{Kind: instanceRemoved, Token: "-", Instance: "owner", Callee: "caller"}, planCall("b", "a"), {Kind: attemptStarted, Token: "b"},
-			{Kind: instanceAdded, Token: "-", Instance: "owner"},
-		}
-		if isOpen {
-			events = append(events, event{Kind: effectRow, Token: "b"})
-		}
-		return append(events, last...)
-	}
-	child, attempt, keyed := planCall("b/0", "b"), event{Kind: attemptStarted, Token: "b/0"}, plan{RoutingKey: "k"}
-	atOwner := event{Kind: attemptStarted, Token: "d", Instance: "owner"}
-	afterRelease := func(e event) event {
-		e.Time = recordEnd.Add(maxReleaseDelay)
-		return e
-	}
-	detachedAttempt := event{Kind: attemptStarted, Token: "b/detached"}
-	sender, senderAttempt, end := planCall("s", "a"), event{Kind: attemptStarted, Token: "s"}, event{Kind: effectRow, Token: "b"}
-	return []violationCase{
-		// The old owner accepts "s" while "b" waits. It then overlaps with the new owner, follows it, or outlasts the release.
-		{routingKeyHolds, keyed, buildEvents(false, sender, senderAttempt, end, planCall("d", "a"), atOwner, event{Kind: effectRow, Token: "s"})},
-		{routingKeyHolds, keyed, buildEvents(true, sender, planCall("d", "a"), atOwner, senderAttempt)},
-		{routingKeyHolds, keyed, buildEvents(true, afterRelease(planCall("b/detached", "b")), afterRelease(detachedAttempt))},
-		{routingKeyHolds, keyed, buildEvents(false, child, attempt)},
-		{routingKeyHolds, keyed, buildEvents(true, afterRelease(planCall("b/0", "")), event{Kind: callRow, Token: "b/0"}, afterRelease(attempt))},
-		{routingKeyHolds, keyed, buildEvents(true, child, attempt, planCall("d", "a"), atOwner, event{Kind: effectRow, Token: "b/0"})},
-	}
-}
-
 func listReplicaCases(t *testing.T) []violationCase {
 	otherID, err := callkernel.ParseCallID("546da32f94b71780-6")
 	require.NoError(t, err)

@@ -59,7 +59,7 @@ func (k *checker) mayBeRejected(c *call, attempt, next event) bool {
 	if attempt.Node != "" {
 		return isRemote && k.isDiscardedBeforeShutdown(attempt, next)
 	}
-	hasRemovalReason := isRemote && k.hasDrainBetween(attempt, next) || k.mayLoseShardBetween(c, attempt, next)
+	hasRemovalReason := isRemote && k.hasDrainBetween(attempt, next)
 	if k.isRolledBackByGoexit(attempt, next) {
 		return hasRemovalReason || isRemote && slices.ContainsFunc(k.instanceEvents[shutdownSignaled], func(e event) bool {
 			return e.getProcessID() == attempt.getProcessID() && e.Time.Before(next.Time)
@@ -99,28 +99,9 @@ func (k *checker) hasDrainBetween(attempt, next event) bool {
 	})
 }
 
-// mayLoseShardBetween requires a process start, because a removal kills the successor before it returns the shards.
-func (k *checker) mayLoseShardBetween(c *call, attempt, next event) bool {
-	mayHaveShard := c.RoutingKey != "" || c.SameInstanceAs != ""
-	return mayHaveShard && slices.ContainsFunc(k.removals, func(r *removal) bool {
-		return r.successor == attempt.Instance && r.addedAt.After(attempt.Time) && k.hasEventBetween(r.successor, processStarted, r.addedAt, next.Time)
-	})
-}
-
 func (k *checker) checkRoutingKey(c *call, attempt event) {
-	// The instance may have run the call with the shards of a removed one.
-	owners := append(k.listPredecessors(attempt.Instance, c.plannedAt, attempt.Time), attempt.Instance)
-	for _, r := range k.removals {
-		if k.mayPrecedeRelease(c, attempt, r) {
-			owners = append(owners, r.instance)
-		}
-	}
-	if len(owners) == 1 {
-		k.routingOwners[c.RoutingKey] = cmp.Or(k.routingOwners[c.RoutingKey], attempt.Instance)
-	}
-	if owner, ok := k.routingOwners[c.RoutingKey]; ok {
-		k.observe(routingKeyHolds, c.Token, slices.Contains(owners, owner))
-	}
+	k.routingOwners[c.RoutingKey] = cmp.Or(k.routingOwners[c.RoutingKey], attempt.Instance)
+	k.observe(routingKeyHolds, c.Token, k.routingOwners[c.RoutingKey] == attempt.Instance)
 }
 
 // listCountedAttempts leaves out the executions of a short handler that were repeated because another

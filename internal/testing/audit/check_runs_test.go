@@ -10,7 +10,7 @@ import (
 
 func TestCallMovesOnlyAfterPossibleRejection(t *testing.T) {
 	var (
-		short, routed  = plan{Kind: shortCall}, plan{Kind: shortCall, RoutingKey: "k"}
+		short          = plan{Kind: shortCall}
 		first, retry   = event{Kind: attemptStarted, Attempt: 1}, event{Kind: attemptStarted, Attempt: 2}
 		local          = event{Kind: attemptStarted, Attempt: 1, Caller: "caller"}
 		moved          = event{Kind: attemptStarted, Attempt: 1, Instance: "other"}
@@ -19,27 +19,20 @@ func TestCallMovesOnlyAfterPossibleRejection(t *testing.T) {
 		row, restart   = event{Kind: fireRow, Token: "-"}, event{Kind: processStarted, Token: "-"}
 		removal        = event{Kind: faultStarted, Token: "-", Value: removalFaultName}
 		drained, added = event{Kind: drainFinished, Token: "-"}, event{Kind: instanceAdded, Token: "-"}
-		peerRemoval    = event{Kind: faultStarted, Token: "-", Instance: "other", Value: removalFaultName}
-		shardsGained   = event{Kind: instanceRemoved, Token: "-", Instance: "other", Callee: "caller"}
-		shardsLost     = event{Kind: instanceAdded, Token: "-", Instance: "other"}
 	)
 	for name, c := range map[string]struct {
 		expectedViolationCount int
 		plan                   plan
 		events                 []event
 	}{
-		"Goexit and shutdown":   {0, short, []event{shutdown, first, exit, row, moved}},
-		"Goexit and drain":      {0, short, []event{removal, restart, first, exit, row, moved, drained, added}},
-		"Goexit and lost shard": {0, routed, []event{peerRemoval, shardsGained, first, exit, row, shardsLost, restart, moved}},
-		"kill and drain":        {0, short, []event{first, removal, restart, moved, drained, added}},
-		"kill during the rerun": {0, routed, []event{peerRemoval, shardsGained, first, exit, row, first, shardsLost, restart, moved}},
+		"Goexit and shutdown": {0, short, []event{shutdown, first, exit, row, moved}},
+		"Goexit and drain":    {0, short, []event{removal, restart, first, exit, row, moved, drained, added}},
+		"kill and drain":      {0, short, []event{first, removal, restart, moved, drained, added}},
 
 		"move before the shutdown":       {1, short, []event{first, exit, moved, shutdown, moved}},
 		"move before the Goexit":         {1, short, []event{shutdown, first, moved, exit, moved}},
 		"move and return":                {1, short, []event{moved, shutdown, first, exit, moved}},
 		"move before the drain restarts": {1, short, []event{first, exit, removal, moved, restart, drained, added}},
-		"move while successor is dead":   {1, routed, []event{peerRemoval, shardsGained, first, exit, shardsLost, moved, restart}},
-		"lost shard without routing key": {1, short, []event{peerRemoval, shardsGained, first, exit, shardsLost, restart, moved}},
 		"local call and shutdown":        {1, short, []event{shutdown, local, exit, moved}},
 		"local call and drain":           {1, short, []event{local, removal, restart, moved, drained, added}},
 		"status proves a committed run":  {1, short, []event{first, running, exit, shutdown, moved}},

@@ -61,7 +61,6 @@ type checker struct {
 	instanceEvents map[eventKind][]event
 	// routingOwners holds the instance of each routing key.
 	routingOwners map[string]string
-	callsByShard  map[int][]*call
 	// queues holds the calls that have an ordering key, in the order of calls.
 	queues   map[queueID][]*call
 	rowTimes map[processID][]time.Time
@@ -74,7 +73,7 @@ func checkRecord(events []event) *report {
 	k := &checker{
 		report: report{faultCounts: map[string]int{}}, callsByToken: map[string]*call{}, tokensByID: map[callkernel.CallID]string{},
 		instanceEvents: map[eventKind][]event{}, routingOwners: map[string]string{}, queues: map[queueID][]*call{},
-		rowTimes: map[processID][]time.Time{}, takeovers: map[string][]event{}, callsByShard: map[int][]*call{},
+		rowTimes: map[processID][]time.Time{}, takeovers: map[string][]event{},
 	}
 	events = k.removeDeposedExecutions(events)
 	k.indexEvents(events)
@@ -104,9 +103,6 @@ func (k *checker) indexEvents(events []event) {
 		if e.Kind == callPlanned && k.callsByToken[e.Token] == nil {
 			c := &call{plan: e.Plan, caller: e.Instance, callerNode: e.getNode(), plannedAt: e.Time, events: map[eventKind][]event{}}
 			k.calls, k.callsByToken[e.Token] = append(k.calls, c), c
-			if c.RoutingKey != "" {
-				k.callsByShard[getShard(c.RoutingKey)] = append(k.callsByShard[getShard(c.RoutingKey)], c)
-			}
 			if c.OrderingKey != "" {
 				k.queues[c.getQueueID()] = append(k.queues[c.getQueueID()], c)
 			}

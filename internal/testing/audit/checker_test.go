@@ -183,7 +183,6 @@ func listDeploymentCases() []violationCase {
 		drained             = event{Kind: drainFinished, Token: "-"}
 		attempt, oldAttempt = event{Kind: attemptStarted}, event{Kind: attemptStarted, IsOldRelease: true}
 		other               = event{Kind: callPlanned, Token: "b", Plan: &plan{Token: "b", Parent: "a", RoutingKey: "k"}}
-		late                = event{Kind: callPlanned, Token: "c", Plan: &plan{Token: "c", Parent: "a", RoutingKey: "k"}}
 	)
 	return []violationCase{
 		{unreachableCallWaits, plan{Kind: shortCall}, []event{attempt, {Kind: attemptStarted, Instance: "other"}}},
@@ -198,9 +197,8 @@ func listDeploymentCases() []violationCase {
 		{removalStrandsNothing, plan{}, []event{removal, drained, other, {Kind: attemptStarted, Token: "b"}}},
 		{removalStrandsNothing, plan{}, []event{removal, drained, {Kind: instanceRemoved, Token: "-", Value: "1 bound call"}}},
 		{routingKeyHolds, plan{RoutingKey: "k"}, []event{
-			attempt, removal, drained, {Kind: instanceRemoved, Token: "-", Callee: "successor"},
-			other, {Kind: attemptStarted, Token: "b", Instance: "successor"},
-			{Kind: instanceAdded, Token: "-"}, late, {Kind: attemptStarted, Token: "c", Instance: "successor"},
+			attempt, removal, drained, {Kind: instanceRemoved, Token: "-"},
+			other, {Kind: attemptStarted, Token: "b", Instance: "other"},
 		}},
 		// Call "a" has no final status, which counts once a clock step or both releases have affected it.
 		{clockStepIsHarmless, plan{}, []event{{Kind: clockStepped, Token: "-"}, {Kind: resultRow}}},
@@ -291,7 +289,7 @@ func listKeyCases() []violationCase {
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
 	cases := slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases(),
-		listKeyCases(), listRejectionCases(), listRegisterCases(), listReplicaCases(t), listWorkflowCases(), listReleaseCases(), listOperationCases())
+		listKeyCases(), listRejectionCases(), listRegisterCases(), listReplicaCases(t), listWorkflowCases(), listOperationCases())
 	for _, c := range cases {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {

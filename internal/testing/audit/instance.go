@@ -189,11 +189,7 @@ func (a *application) startWorkload(ctx context.Context) error {
 	}
 	sleep(ctx, preDrainDuration)
 	stopClients()
-	drain := a.kernel.Drain // That of 0579392 and earlier abandons failed calls.
-	if kernel, ok := any(a.kernel).(interface{ ForceDrain(context.Context) error }); ok {
-		drain = kernel.ForceDrain
-	}
-	err := drain(ctx)
+	err := a.kernel.ForceDrain(ctx) // Only this drain accepts an instance with shards.
 	if err == nil {
 		a.record(event{Kind: drainFinished})
 	}

@@ -190,8 +190,6 @@ func (a *application) cancelAtNode(ctx context.Context, opened *callkernel.Node,
 	}
 }
 
-func getShard(routingKey string) int { return callkernel.GetShard(routingKey) }
-
 func drawSubmission(seed uint64, token string) *plan {
 	random := newRandom(seed, token)
 	p := &plan{Token: token, Kind: shortCall, IsSubmitted: true, RoutingKey: drawRoutingKey(random), RequestPaddingBytes: drawPaddingBytes(random)}

@@ -151,7 +151,7 @@ var promiseTexts = [promiseCount]string{
 	drainEndsOwnWork:             "Drain returns after the instance's calls, timers and hooks have ended",
 	removalStrandsNothing:        "after Drain, the instance runs nothing and no peer depends on it",
 	detachedChildContinues:       "a detached child continues when its parent ends",
-	sameInstanceHolds:            "WithSameInstanceAs reaches only the instance of the earlier call, or the owner of its shard",
+	sameInstanceHolds:            "WithSameInstanceAs reaches only the instance of the earlier call",
 	concurrencyLimitHolds:        "no more attempts work at once than WithConcurrencyLimit allows",
 	storedPayloadsAreIntact:      "GetResult returns the stored request and response unchanged",
 	methodWaitCycleEnds:          "a cycle through Method.Wait and an ordering key ends with ErrDeadlock",

@@ -104,7 +104,7 @@ const (
 	processStarted   eventKind = "process_started"
 	shutdownSignaled eventKind = "shutdown_signaled"
 	processFailed    eventKind = "process_failed"
-	instanceRemoved  eventKind = "instance_removed" // its shards go to Callee; Value describes what is still open
+	instanceRemoved  eventKind = "instance_removed" // Value describes what is still open
 	instanceAdded    eventKind = "instance_added"
 	downgradeStarted eventKind = "downgrade_started"
 )

@@ -6,40 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
 )
 
-// removeInstances drains targets together, and removes each as docs/operations.md says as soon as its
-// Drain returns. It adds them again at the end.
+// removeInstances drains targets together, and kills each as soon as its drain has ended. Its shards have no other owner, so it
+// starts again after duration and cancels the drain. The drains of the other targets can be waiting for that.
 func (c *cluster) removeInstances(ctx context.Context, targets []*node, duration time.Duration) error {
-	successor := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return !slices.Contains(targets, n) })]
-	var mutex sync.Mutex
-	remaining := slices.Clone(c.instances)
-	err := applyToNodes(targets, func(n *node) error {
+	return applyToNodes(targets, func(n *node) error {
 		if err := c.drainNode(ctx, n, duration); err != nil {
 			return err
 		}
 		openWork, err := c.describeOpenWork(ctx, n, targets)
-		c.history.record(event{Kind: instanceRemoved, Instance: n.Name, Callee: successor.Name, Value: openWork})
-		mutex.Lock()
-		defer mutex.Unlock()
-		remaining = moveShards(remaining, n.Name, successor.Name)
-		return errors.Join(err, c.distributeDirectory(remaining))
-	})
-	if err != nil {
-		return err
-	}
-	sleep(ctx, duration)
-	// The restart gives the checker a time after which the successor has only its own shards.
-	successor.stop(syscall.SIGKILL)
-	for _, n := range targets {
+		c.history.record(event{Kind: instanceRemoved, Instance: n.Name, Value: openWork})
+		sleep(ctx, duration)
 		n.record(instanceAdded, "")
-	}
-	return errors.Join(c.distributeDirectory(c.instances), applyToNodes(append(targets, successor), func(n *node) error { return n.start(loadMode) }))
+		return errors.Join(err, n.start(loadMode))
+	})
 }
 
 // drainNode kills n once its Drain has returned. A short killDelay also kills it during the drain.
@@ -90,14 +75,4 @@ func (c *cluster) listLinks(ctx context.Context, source, target *node) ([]callke
 	var replies [1]struct{ Result []callkernel.PeerStats }
 	err = json.Unmarshal(output, &replies)
 	return replies[0].Result, err
-}
-
-// moveShards deletes the instance source from instances, and gives its shards to target.
-func moveShards(instances []callkernel.Instance, source, target string) []callkernel.Instance {
-	findIndex := func(name string) int {
-		return slices.IndexFunc(instances, func(instance callkernel.Instance) bool { return instance.Name == name })
-	}
-	sourceIndex := findIndex(source)
-	instances[findIndex(target)].Shards += "," + instances[sourceIndex].Shards
-	return slices.Delete(instances, sourceIndex, sourceIndex+1)
 }

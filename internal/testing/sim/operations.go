@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
 // operation is a planned change of the deployment under load and faults. It schedules its steps within
@@ -18,7 +22,7 @@ func scheduleRandomOperation(s *simulation, duration time.Duration) func() error
 	if s.Random().IntN(3) != 0 {
 		return nil
 	}
-	return world.DrawElement[operation](s.Random(), scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn, scheduleShardMove)(s, duration)
+	return world.DrawElement[operation](s.Random(), scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn)(s, duration)
 }
 
 // scheduleRollingDeploy deploys the release that adds a service's methods, instance by instance. Some
@@ -66,14 +70,17 @@ func (s *simulation) rollOutDirectory(entries []callkernel.Instance, duration ti
 	}
 }
 
-// scheduleScaleIn drains an instance, stops it for good and gives its shards to another. Whatever the
-// drain overlooked then never finishes.
+// scheduleScaleIn drains an instance without shards and stops it permanently. Whatever the drain overlooked then never finishes.
 func scheduleScaleIn(s *simulation, duration time.Duration) func() error {
-	leaving := s.drawNode()
-	if len(s.listNodes(leaving.Service)) < 2 {
+	members := s.listNodes(s.drawNode().Service)
+	if len(members) < 2 {
 		return nil
 	}
-	s.appConfig.GetOwner = nil
+	leaving := world.DrawElement(s.Random(), members...)
+	leaving.OwnsNoShards = true
+	var err error
+	s.appConfig.GetOwner, err = workload.NewOwnerLookup(s.ListEntries())
+	s.Fail(err)
 	drainErr := fmt.Errorf("%s has not begun to drain", leaving.Name)
 	s.scheduleAction(s.drawOffset(duration), func() error {
 		leaving.isLeaving = true
@@ -117,10 +124,26 @@ func (n *node) drainKernel() error {
 	n.Tracef("drain")
 	ctx, cancel := n.Process.WithTimeout(n.Process.Context(), time.Minute)
 	defer cancel()
-	if err := n.Process.Kernel.ForceDrain(ctx); err != nil {
+	if err := n.simulation.runDrain(ctx, n.Process.Kernel); err != nil {
 		return fmt.Errorf("drain %s: %w", n.Name, err)
 	}
 	return clientErr
+}
+
+// runDrain calls Kernel.Drain, and abandons the failed calls only if that refuses because of them.
+func (s *simulation) runDrain(ctx context.Context, kernel *callkernel.Kernel) error {
+	err := kernel.Drain(ctx)
+	if errors.Is(err, base.ErrFailedCalls) {
+		s.Counters["operation_drain_abandoned_failures"]++
+		return kernel.DrainAndAbandonFailedCalls(ctx)
+	}
+	if errors.Is(err, base.ErrStoredKeys) {
+		return kernel.ForceDrain(ctx)
+	}
+	if err == nil {
+		s.Counters["operation_drain_completed"]++
+	}
+	return err
 }
 
 func (s *simulation) removeNode(drained *node) {
@@ -128,5 +151,5 @@ func (s *simulation) removeNode(drained *node) {
 	s.Counters["operation_scale_in"]++
 	drained.Stop()
 	entries := slices.DeleteFunc(s.Directory(), func(entry callkernel.Instance) bool { return entry.Name == drained.Name })
-	s.rollOutDirectory(callkernel.AssignShards(entries...), time.Second)
+	s.rollOutDirectory(entries, time.Second)
 }

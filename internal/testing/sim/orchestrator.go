@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
+	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
 const (
@@ -49,6 +51,15 @@ func startOrchestrator(s *simulation, trucks callkernel.Service, nodeCount int, 
 	f, err := newFleet(s, trucks, nodeCount)
 	if err != nil {
 		return nil, err
+	}
+	if trucks.Instances == 0 { // The instances beyond the replica count can be removed.
+		for index, m := range f.machines {
+			m.OwnsNoShards = index >= directory.DefaultReplicas
+		}
+		s.PublishDirectory(s.ListEntries())
+		if s.appConfig.GetOwner, err = workload.NewOwnerLookup(s.Directory()); err != nil {
+			return nil, err
+		}
 	}
 	f.hasOverlappingFaults = true
 	o := &orchestrator{fleet: f, hasTwoAddresses: hasTwoAddresses}

@@ -8,15 +8,19 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
-func (o *orchestrator) hasListedInstances() bool { return o.trucks.Instances == 0 }
+func (o *orchestrator) canRemoveInstance() bool { return o.findShardlessNode() != nil }
 
-func (o *orchestrator) canRemoveInstance() bool {
-	return o.hasListedInstances() && len(o.listNodes()) > o.monitor.replicaCount
+// findShardlessNode returns a listed node whose instance has no shards, or nil.
+func (o *orchestrator) findShardlessNode() *machine {
+	nodes := o.listNodes()
+	if index := slices.IndexFunc(nodes, func(m *machine) bool { return m.OwnsNoShards }); index >= 0 {
+		return nodes[index]
+	}
+	return nil
 }
 
 // fetchInstanceStats asks the kernel that runs the instance name.
@@ -41,54 +45,6 @@ func (o *orchestrator) checkDuringFailover(m *machine, name string, check func(c
 	return nil
 }
 
-// moveShards swaps the shards of two instances as the manual says, and stops the first old owner's node before the others have the directory.
-func (o *orchestrator) moveShards() error {
-	nodes, entries := o.listNodes(), o.Directory()
-	findEntry := func(m *machine) *callkernel.Instance {
-		return &entries[slices.IndexFunc(entries, func(entry callkernel.Instance) bool { return entry.Name == m.Name })]
-	}
-	first, second := findEntry(nodes[0]), findEntry(nodes[1])
-	released, err := directory.ParseShards(first.Shards)
-	if err != nil {
-		return err
-	}
-	checkReleased := func(stats callkernel.Stats) error {
-		if stats.OwnedShards == "" {
-			return nil
-		}
-		owned, err := directory.ParseShards(stats.OwnedShards)
-		if kept := owned.Intersect(released); !kept.IsEmpty() {
-			return fmt.Errorf("%s owns shards %s, which have moved to %s", first.Name, &kept, second.Name)
-		}
-		return err
-	}
-	if err := o.disableOwnerChecks(); err != nil {
-		return err
-	}
-	first.Shards, second.Shards = second.Shards, first.Shards
-	o.PublishDirectory(entries)
-	o.reloadDirectory(nodes[0])
-	if err := o.WaitUntil(repairTimeout, func() error {
-		stats, err := o.fetchInstanceStats(first.Name)
-		return cmp.Or(err, checkReleased(stats))
-	}); err != nil {
-		return fmt.Errorf("liveness: %w", err)
-	}
-	if err := o.checkDuringFailover(nodes[0], first.Name, checkReleased); err != nil {
-		return err
-	}
-	return o.finishDirectoryRollout()
-}
-
-// disableOwnerChecks restarts every node with an application that does not compare a call's instance with the first directory.
-func (o *orchestrator) disableOwnerChecks() error {
-	if o.appConfig.GetOwner == nil {
-		return nil
-	}
-	o.appConfig.GetOwner = nil
-	return cmp.Or(o.restartInTurn(append(o.listNodes(), o.caller)), o.waitForAllCopies(), o.waitUntilSettled(o.checkIdle))
-}
-
 // finishDirectoryRollout reloads the directory everywhere, and waits until each instance owns the shards that it lists.
 func (o *orchestrator) finishDirectoryRollout() error {
 	o.reloadDirectories()
@@ -107,19 +63,16 @@ func (o *orchestrator) finishDirectoryRollout() error {
 // removeInstance drains and removes an instance as the manual says, and stops the first node that has the new directory.
 // The final check has only the rows from the end of the drain, so it also finds a call that the instance runs later.
 func (o *orchestrator) removeInstance() error {
-	if err := o.disableOwnerChecks(); err != nil {
-		return err
-	}
-	nodes := o.listNodes()
-	leaving, peer := nodes[0], nodes[1]
+	leaving := o.findShardlessNode()
 	o.instanceNames = slices.DeleteFunc(o.instanceNames, func(name string) bool { return name == leaving.Name })
 	if err := o.WaitUntil(livenessTimeout, func() error { return o.drainInstance(leaving.Name) }); err != nil {
 		return fmt.Errorf("liveness: %w", err)
 	}
 	o.monitor.instances = slices.DeleteFunc(slices.Clone(o.monitor.instances), func(i *monitoredInstance) bool { return i.name == leaving.Name })
 	leaving.isInDNS = false
+	peer := o.drawNode()
 	entries := slices.DeleteFunc(o.Directory(), func(entry callkernel.Instance) bool { return entry.Name == leaving.Name })
-	o.PublishDirectory(callkernel.AssignShards(entries...))
+	o.PublishDirectory(entries)
 	o.reloadDirectory(peer)
 	o.Sleep(o.drawOffset(3 * time.Second))
 	if err := cmp.Or(o.scheduleCalls(4*time.Second), o.checkDuringFailover(peer, leaving.Name, func(stats callkernel.Stats) error {
@@ -144,7 +97,7 @@ func (f *fleet) drainInstance(name string) error {
 	}
 	ctx, cancel := running.process.WithTimeout(running.ctx, time.Minute)
 	defer cancel()
-	if err := running.kernel.ForceDrain(ctx); err != nil {
+	if err := f.runDrain(ctx, running.kernel); err != nil {
 		return fmt.Errorf("drain %s: %w", name, err)
 	}
 	var rows checker.History

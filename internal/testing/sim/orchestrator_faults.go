@@ -208,7 +208,10 @@ func (o *orchestrator) breakCallerLink() error {
 	if err := o.WaitUntil(repairTimeout, o.checkHealthy); err != nil {
 		return err
 	}
-	name := world.DrawElement(o.Random(), o.instanceNames[1:]...)
+	name := o.appConfig.GetOwner(o.trucks.Name, fmt.Sprint(o.Random().Uint64()))
+	if !o.services[0].Keyed {
+		name = world.DrawElement(o.Random(), o.instanceNames[1:]...)
+	}
 	leader := o.getMachine(o.findActivation(name).process.Instance)
 	defer o.monitor.beginFault(leader.Instance)()
 	defer o.breakLink(leader, o.caller)()

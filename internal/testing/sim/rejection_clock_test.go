@@ -12,20 +12,13 @@ import (
 
 func TestClockStepDuringBackoffOfRejectedCallDoesNotDelayIt(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.appConfig.GetOwner = nil
-		entries := s.Directory()
-		withSibling := append(s.Directory(), callkernel.Instance{Name: "payments-9", Service: "payments", Address: "payments-9:7000", Shards: "0-1023"})
-		withSibling[1].Shards = ""
-		s.PublishDirectory(withSibling)
-		require.NoError(t, s.callee.ReloadDirectory())
-		plan := shortPlan
-		plan.RoutingKey = "key"
-		id := s.commitCall(plan)
-		require.ErrorIs(t, s.requireStateAfter(5*time.Second, id, callkernel.StatePending).Err, callkernel.ErrWrongShard)
+		s.callee.deployRelease(false)
+		s.Sleep(5 * time.Second)
+		id := s.commitCall(shortPlan)
+		require.ErrorIs(t, s.requireStateAfter(5*time.Second, id, callkernel.StatePending).Err, callkernel.ErrUnknownMethod)
 
 		s.caller.Clock.SetOffset(-720 * time.Hour)
-		s.PublishDirectory(entries)
-		require.NoError(t, s.callee.ReloadDirectory())
+		s.callee.deployRelease(true)
 		s.requireStateAfter(10*time.Second, id, callkernel.StateDone)
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -36,38 +35,6 @@ func TestDrainWaitsForOpenParentThroughCrashes(t *testing.T) {
 		assert.EqualValues(t, 1, s.GetCounter("compensation_queued"))
 		require.NoError(t, s.callee.Process.Kernel.CancelDrain(s.callee.Process.Context()))
 	})
-}
-
-func TestRemovedInstanceReturnsUnderMessageLoss(t *testing.T) {
-	for _, hasNewDatabase := range []bool{false, true} {
-		runScript(t, func(s *script) {
-			removed := s.addPeer("payments")
-			entries := callkernel.AssignShards(s.Directory()...)
-			s.rollOutDirectory(entries, time.Second)
-			s.Sleep(10 * time.Second)
-			for _, member := range s.nodes {
-				setOutboundFaults(member, netfault.Faults{Loss: 0.2})
-			}
-			require.NoError(t, removed.drainKernel())
-			s.removeNode(removed)
-			s.Sleep(time.Minute)
-			s.caller.Kill()
-			s.caller.Disk.LosePower()
-			if hasNewDatabase {
-				removed.Disk.RestoreSnapshot(nil)
-			}
-			s.rollOutDirectory(entries, time.Second)
-			removed.Start()
-			s.Sleep(time.Minute)
-			stats, err := removed.GetStats()
-			require.NoError(t, err)
-			assert.False(t, stats.Draining)
-			assert.Equal(t, "512-1023", stats.OwnedShards)
-			for _, member := range s.nodes {
-				setOutboundFaults(member, netfault.Faults{})
-			}
-		})
-	}
 }
 
 func TestNewInstanceWaitsForServiceThatHasNotStarted(t *testing.T) {

@@ -19,7 +19,7 @@ func (o *orchestrator) removeLastInstance() error {
 	if err := drained.kernel.Drain(drained.ctx); err != nil {
 		return err
 	}
-	o.PublishDirectory(callkernel.AssignShards(entries[:len(entries)-1]...))
+	o.PublishDirectory(entries[:len(entries)-1])
 	o.reloadAllDirectories()
 	err := o.stopNode(removed)
 	removed.Disk.RestoreSnapshot(nil)
@@ -36,26 +36,5 @@ func (o *orchestrator) reloadAllDirectories() {
 func TestRemovedInstanceLeavesEveryNodeReady(t *testing.T) {
 	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks"}, 4, func(o *orchestrator) error {
 		return cmp.Or(o.removeLastInstance(), checkReady(o.machines[:3]...))
-	}))
-}
-
-func TestRemovedInstancesStartWhenTheyAreListedAgain(t *testing.T) {
-	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks"}, 7, func(o *orchestrator) error {
-		entries := o.Directory()
-		for range 4 {
-			if err := o.removeLastInstance(); err != nil {
-				return err
-			}
-		}
-		o.PublishDirectory(entries)
-		o.reloadAllDirectories()
-		for _, m := range o.machines[3:] {
-			m.Start()
-		}
-		o.Sleep(time.Minute)
-		for _, entry := range entries[1:] {
-			assert.NoError(t, o.checkOwnedShardsAfter(0, entry.Name, entry.Shards))
-		}
-		return checkReady(o.machines...)
 	}))
 }

@@ -25,7 +25,7 @@ const (
 	tickMinute = 2
 )
 
-// signalsScenario checks that each signal and each tick takes effect once: on single copies under drains, shard moves and
+// signalsScenario checks that each signal and each tick takes effect once: on single copies under drains and
 // rejections, or on replicated nodes under failovers.
 var signalsScenario = Scenario{
 	Name:              "signals",
@@ -34,7 +34,7 @@ var signalsScenario = Scenario{
 	requiredCounters: []string{
 		"signal_resent", "select_signal", "select_child", "select_timeout", "select_interrupted", "signal_before_cancel", "signal_after_cancel",
 		"key_resubmitted", "run_evicted", "call_evicted", "call_rebound", "tick_missed", "tick_overlapped",
-		"operation_scale_in", "operation_shard_move", "operation_deploy", "form_nodes",
+		"operation_scale_in", "operation_deploy", "form_nodes",
 	},
 }
 
@@ -82,7 +82,7 @@ func runSignalsScenario(s *simulation) error {
 		})
 	}
 	if !c.isReplicated {
-		c.scheduleTask(world.DrawElement(c.Random(), c.removeMember, c.moveShards, c.deployHandlers))
+		c.scheduleTask(world.DrawElement(c.Random(), c.removeMember, c.deployHandlers))
 	}
 	if err := c.runFaults(); err != nil {
 		return err
@@ -138,20 +138,13 @@ func (c *customs) startDeployment(newSetup func(*cluster.Process) func(context.C
 	if c.callers = c.members; !c.isReplicated {
 		c.callers = []*cluster.Instance{c.AddInstance("booking-1", "booking", application)}
 	}
-	c.PublishDirectory(c.assignShards(c.ListEntries()))
+	for index, member := range c.members {
+		member.OwnsNoShards = c.isReplicated || !c.isSharded || index == len(c.members)-1
+	}
+	c.PublishDirectory(c.ListEntries())
 	for _, instance := range c.Instances {
 		instance.Start()
 	}
-}
-
-func (c *customs) assignShards(entries []callkernel.Instance) []callkernel.Instance {
-	entries = callkernel.AssignShards(entries...)
-	for index := range entries {
-		if c.isReplicated || !c.isSharded {
-			entries[index].Shards = ""
-		}
-	}
-	return entries
 }
 
 // scheduleTask runs task in the controller, from a random time within the minute of the ticks.
@@ -206,9 +199,9 @@ func (c *customs) reloadDirectory(entries []callkernel.Instance) {
 	}
 }
 
-// removeMember drains the instance that fires the ticks, under the runs that wait there.
+// removeMember drains the instance without shards, under the runs that wait there.
 func (c *customs) removeMember() error {
-	leaving := c.members[0]
+	leaving := c.members[len(c.members)-1]
 	if err := c.WaitUntil(livenessTimeout, func() error {
 		if err := leaving.CheckServing(); err != nil {
 			return err
@@ -216,7 +209,7 @@ func (c *customs) removeMember() error {
 		process := leaving.Process
 		ctx, cancel := process.WithTimeout(process.Context(), time.Minute)
 		defer cancel()
-		if err := process.Kernel.ForceDrain(ctx); err != nil {
+		if err := c.runDrain(ctx, process.Kernel); err != nil {
 			return err
 		}
 		return c.readEffects(servingKernel{process, process.Kernel})
@@ -225,20 +218,7 @@ func (c *customs) removeMember() error {
 	}
 	c.Counters["operation_scale_in"]++
 	leaving.Stop()
-	c.reloadDirectory(c.assignShards(slices.DeleteFunc(c.Directory(), func(entry callkernel.Instance) bool { return entry.Name == leaving.Name })))
-	return nil
-}
-
-// moveShards gives shard 0 to other instances, without a drain.
-func (c *customs) moveShards() error {
-	for range 1 + c.Random().IntN(3) {
-		c.Counters["operation_shard_move"]++
-		entries, other := c.ListEntries(), c.Random().IntN(len(c.members))
-		entries[0].Shards, entries[other].Shards = entries[other].Shards, entries[0].Shards
-		c.reloadDirectory(entries)
-		c.Sleep(c.drawOffset(20 * time.Second))
-	}
-	c.Sleep(10 * time.Second)
+	c.reloadDirectory(slices.DeleteFunc(c.Directory(), func(entry callkernel.Instance) bool { return entry.Name == leaving.Name }))
 	return nil
 }
 

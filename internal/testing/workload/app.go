@@ -43,7 +43,7 @@ type Config struct {
 	Compensates bool
 }
 
-// NewOwnerLookup returns a Config.GetOwner for a directory whose shards do not move.
+// NewOwnerLookup returns a Config.GetOwner for a directory.
 func NewOwnerLookup(instances []callkernel.Instance, services ...callkernel.Service) (func(service, key string) string, error) {
 	entries := make([]directory.Instance, len(instances))
 	for index, instance := range instances {

@@ -48,9 +48,7 @@ func (a *App) Perform(ctx context.Context, plan Plan) Outcome {
 		if err != nil {
 			return Outcome{Err: err}
 		}
-		if shardsCanMove := a.config.GetOwner == nil; plan.RoutingKey == "" || !shardsCanMove {
-			followUp.calls[0].request.Owner = outcome.Callee
-		}
+		followUp.calls[0].request.Owner = outcome.Callee
 		followUp.calls[0].addOption(callkernel.WithSameInstanceAs(outcome.CallID))
 		followUp.performPlan(ctx)
 	}

@@ -80,13 +80,21 @@ func (p *Process) HasCountedEvent(name string) bool {
 	return slices.ContainsFunc(p.eventGetters, func(getEvents func() map[string]uint64) bool { return getEvents()[name] > 0 })
 }
 
-// ListEntries returns the directory entries of all instances, with each service's shards split evenly.
+// ListEntries returns the directory entries of all instances. Each service's shards are split evenly among those without OwnsNoShards.
 func (c *Cluster) ListEntries() []callkernel.Instance {
-	entries := make([]callkernel.Instance, len(c.Instances))
-	for index, instance := range c.Instances {
-		entries[index] = instance.Entry
+	var owners []callkernel.Instance
+	for _, instance := range c.Instances {
+		if !instance.OwnsNoShards {
+			owners = append(owners, instance.Entry)
+		}
 	}
-	return callkernel.AssignShards(entries...)
+	entries := callkernel.AssignShards(owners...)
+	for index, instance := range c.Instances {
+		if instance.OwnsNoShards {
+			entries = slices.Insert(entries, index, instance.Entry)
+		}
+	}
+	return entries
 }
 
 // FillDirectory replaces the content of target with entries and the settings of their services.

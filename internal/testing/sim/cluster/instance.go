@@ -54,6 +54,8 @@ type Instance struct {
 	FileIdentity string
 	// Build identifies the executable of the next process. A deploy increments it.
 	Build uint64
+	// OwnsNoShards makes Cluster.ListEntries assign the service's shards to its other instances.
+	OwnsNoShards bool
 	// HandleFence is called when a process stops fenced. If it is nil, that fails the world.
 	HandleFence func()
 	// Process is the live process, or nil.

@@ -93,10 +93,6 @@ var faultMutations = []mutation{
 	{"late_child_not_compensated", "protocol", "reportToParent",
 		`child.State == base.StateDone`, `child.State == base.StateDone && !child.IsCancelRequested()`},
 
-	// Shards.
-	{"claim_ignores_old_owner", "protocol/handoff", "advanceClaim",
-		`free.Subtract(contested)`, `free`},
-
 	// Rollback.
 	{"rollback_keeps_sequence_numbers", "protocol", "Rollback",
 		`ch.ChannelRecord = before`, `_ = before`},

@@ -8,8 +8,6 @@ var lostWriteMutations = []mutation{
 var rolloutMutations = []mutation{
 	{"old_image_asks_no_other_node", "node", "listPossibleVoters",
 		`return names, len(names) - 1`, `return names, 0`},
-	{"failover_undoes_shard_move", "protocol", "ignoreOutdatedAssignment",
-		`h.listed = m.meta.Assignment.Shards`, `m.editMeta().Assignment.Shards = h.listed`},
 	{"failover_undoes_drain", "protocol", "getPresentedDrain",
 		`p.getLiveRecord().RemovedOnNode != m.node`, `false`},
 }

@@ -2,11 +2,13 @@ package instance
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
@@ -42,7 +44,11 @@ func (a *activation) drainKernel(ctx context.Context) error {
 	for {
 		// A client that is still at work can make a call after Drain has returned.
 		wasIdle := a.countClients() == 0
-		if err := a.kernel.ForceDrain(ctx); err != nil {
+		err := a.kernel.Drain(ctx)
+		if errors.Is(err, base.ErrFailedCalls) {
+			err = a.kernel.DrainAndAbandonFailedCalls(ctx)
+		}
+		if err != nil {
 			return err
 		}
 		if wasIdle {
