@@ -1,7 +1,6 @@
 package apitest_test
 
 import (
-	"context"
 	"log/slog"
 	"strings"
 	"testing"
@@ -30,21 +29,4 @@ func TestMarkupThatAnEarlierReleaseRefusesWaitsForTheUpgrade(t *testing.T) {
 	s.environments[2].ReportedDatabaseFormat = 0
 	s.startNodes([]int{2})
 	require.NoError(t, receiveValue(t, result))
-}
-
-func TestOwnKeyThatAClientHasUsedWaitsForTheUpgrade(t *testing.T) {
-	s := newForwardingService(t, 1)
-	for index := range s.environments {
-		s.environments[index].ReportedDatabaseFormat = record.SummaryFormat
-	}
-	s.startNodes(allNodes)
-	_, err := reserve.Submit(s.ctx, s.nodes[0], "http:18", 1, callkernel.WithLabel(record.ClientLabel, "alice"))
-	require.NoError(t, err)
-	leader, _ := s.waitForLeader()
-	err = s.nodes[leader].ListKernels()[0].Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		_, err := reserve.Call(ctx, tx, 1, callkernel.WithIdempotencyKey("http:18"))
-		return err
-	})
-	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
-	require.ErrorContains(t, err, "once every node is upgraded")
 }

@@ -17,7 +17,7 @@ const (
 // backpressure bounds the queue of received frames in bytes and in delay. Beyond either bound, each frame pauses its
 // connection until the writer has applied it. The connections then take turns, and TCP slows their senders.
 //
-// Credit keeps the queue shorter than that, unless the writer stalls or a peer speaks wire version 2.
+// Credit keeps the queue shorter than that, unless the writer stalls.
 type backpressure struct {
 	queuedBytes atomic.Int64
 	// isBehind is set by the writer after each batch.

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"cmp"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -57,10 +55,9 @@ func (c *Call) completeFromSnapshot(reader store.Reader) (err error) {
 	if c.Callee, err = reader.ReadPeerName(c.Channel); err != nil || !c.needsRevisionFloor() {
 		return err
 	}
-	meta, _, metaErr := reader.ReadMeta()
-	formatVersion, versionErr := reader.ReadFormatVersion()
-	c.applyRevisionFloor(protocol.GetFailureRevisionFloor(meta.Incarnation, formatVersion))
-	return cmp.Or(metaErr, versionErr)
+	meta, _, err := reader.ReadMeta()
+	c.applyRevisionFloor(protocol.GetFailureRevisionFloor(meta.Incarnation))
+	return err
 }
 
 func findStoredRecord(reader store.Reader, id base.CallID, payloads Payloads) (record.CallRecord, error) {

@@ -6,11 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // waitForShardState waits until instance owns ownedShards, and its Stats.ShardHandoff contains handoffText.
@@ -61,20 +57,4 @@ func TestFirstClaimOfMovedShardsWaitsForOwnNode(t *testing.T) {
 	s.shutDownNodes(s.ctx, 3)
 	s.startNodes(3)
 	s.waitForShardState("ledger-3", "3-1023", "")
-}
-
-func TestShardMoveWaitsForEndOfUpgrade(t *testing.T) {
-	t.Parallel()
-	s := newLedgerService(t, 3, callkernel.Service{})
-	s.assignMovedKey(s.directory, 0)
-	s.startNodes(0, 1)
-	var err error
-	s.nodes[2], err = callkernel.OpenNode(base.WithEnvironment(s.ctx, base.Environment{ReportedDatabaseFormat: record.DecisionFormat - 1}), s.configs[2])
-	require.NoError(t, err)
-	s.waitForShardState("ledger-0", "0,3-1023", "")
-	s.assignMovedKey(s.directory, 1)
-	s.waitForShardState("ledger-0", "0,3-1023", "shards 3-1023 are released once every node of the service is upgraded")
-	s.shutDownNodes(s.ctx, 2)
-	s.startNodes(2)
-	s.waitForShardState("ledger-1", "1,3-1023", "")
 }

@@ -12,10 +12,7 @@ import (
 func (n *Node) getMaxDatabaseFormat() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.record.Deployment == 0 { // A node that reads no envelopes prevents the choice of an id.
-		return record.EnvelopeFormat - 1
-	}
-	return min(max(n.record.DatabaseFormat, record.EnvelopeFormat), record.FormatVersion)
+	return min(max(n.record.DatabaseFormat, record.DecisionFormat), record.FormatVersion)
 }
 
 // hasFormat reports whether every node of the service is known to read the database format version. It requires the mutex.

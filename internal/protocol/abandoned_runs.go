@@ -15,7 +15,7 @@ import (
 // its request and its children, and its instance asks the caller until that state is known. Only the callee stores anything.
 
 const (
-	// abandonedRunMessage must not change while wire version 3 is supported, whose peers compare it.
+	// abandonedRunMessage must not change, since peers compare it.
 	abandonedRunMessage  = "the run was open in a database that lost later commits"
 	outcomeQueryInterval = time.Second
 )
@@ -109,9 +109,6 @@ func (m *Machine) sendOutcomeQuery(ch *channel, runs []*run) {
 		}
 	case s == nil:
 		m.requestConnection(ch.peer)
-	case !s.supportsHandoff():
-		m.Warn("the work of an abandoned run is undone only once its caller is upgraded and reports the final state",
-			"call", runs[0].CallID, "peer", ch.Peer)
 	case m.noteTimeout(s):
 		query := &wire.OutcomeQuery{}
 		for _, r := range runs {

@@ -8,9 +8,6 @@ import (
 
 // This file is the caller's part of eviction.go.
 
-// mayEvictCalls is false during a drain that an earlier release could continue, since that overlooks evicted calls.
-func (m *Machine) mayEvictCalls() bool { return !m.meta.Draining || m.hasFormat(record.DecisionFormat) }
-
 // countCalls returns the number of calls that are in memory or evicted.
 func (m *Machine) countCalls() int {
 	count := len(m.calls)
@@ -22,7 +19,7 @@ func (m *Machine) countCalls() int {
 
 func (m *Machine) canEvictCall(c *call) bool {
 	return len(m.calls) > m.limits.MaxParkedAttempts && c.State == base.StateRunning && c.Phase == record.PhaseBound && !c.IsEvicted &&
-		c.Error == nil && c.AckedSignalCount == c.SignalCount && !c.IsCancelRequested() && m.mayEvictCalls() && m.canExecute() &&
+		c.Error == nil && c.AckedSignalCount == c.SignalCount && !c.IsCancelRequested() && m.canExecute() &&
 		m.getDelayUntil(c.GetEviction().DueAt) >= m.limits.MinEvictedSleep
 }
 

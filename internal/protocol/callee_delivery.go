@@ -128,9 +128,8 @@ func (m *Machine) sendStatus(r *run, s *session) {
 		}
 		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})
 	} else {
-		if status.AckNow = r.announced; s.hello.MaxVersion >= wire.DecisionVersion {
+		status.AckNow = r.announced
 			status.HasNoEffect, status.FirstLostSignal = r.HasNoEffect, r.getFirstLostSignal()
-		}
 		m.send(s, status)
 	}
 	timeout := m.getResendTimeout(s, r.resendCount, r.Response.Size())

@@ -146,7 +146,7 @@ func (m *Machine) sendCall(c *call, s *session) {
 	options := c.GetOptions()
 	m.events[eventCallSent]++
 	m.outputs.call = wire.Call{
-		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Shard: m.getSentShard(c, s), Lane: c.credit.lane,
+		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Shard: c.Shard, Lane: c.credit.lane,
 		Deadline: options.Deadline, Metadata: options.Metadata, Request: c.Request.Data, Terms: m.buildCallTerms(c, s),
 	}
 	m.send(s, &m.outputs.call)
@@ -169,13 +169,13 @@ func (m *Machine) sendCancel(c *call, s *session) {
 	}
 	m.send(s, &wire.Cancel{
 		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Number: decidingCancel, IsDeadline: c.CancelCode == base.CodeDeadlineExceeded,
-		IsResumable: c.mayBeRepeatedByParent() && s.hello.MaxVersion >= wire.CallTermsVersion,
+		IsResumable: c.mayBeRepeatedByParent(),
 	})
 	d.sentOn, d.sentCancel, d.sentAt, d.canProveLoss = s, true, 0, false
 	m.awaitAnswer(c, s, 0)
 }
 
-// sendProbe asks for a status that was lost. A callee of version 2 may instead reveal that the call was.
+// sendProbe asks for a status that was lost.
 func (m *Machine) sendProbe(c *call, s *session) {
 	d := &c.delivery
 	d.resendCount++
@@ -253,7 +253,7 @@ func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 func (m *Machine) copyStatus(c *call, status *wire.Status) {
 	m.editCall(c)
 	c.RunID, c.RunCounter, c.Attempt, c.Progress = status.RunID, status.Counter, status.Attempt, status.Progress
-	c.HasNoEffect = status.HasNoEffect && m.hasFormat(record.DecisionFormat)
+	c.HasNoEffect = status.HasNoEffect
 	if status.State.IsFinal() {
 		c.noteKeptSignals(status)
 	}

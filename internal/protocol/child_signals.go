@@ -34,7 +34,7 @@ func (c *call) noteKeptSignals(status *wire.Status) {
 		c.AckedSignalCount = min(status.FirstLostSignal-1, c.SignalCount)
 	case status.Attempt == 0:
 		c.AckedSignalCount = 0
-	default: // A callee before wire.DecisionVersion may have them, although its acknowledgement is lost.
+	default: // A run that finished before wire version 5 may have them, although its acknowledgement is lost.
 		c.AckedSignalCount = c.SignalCount
 	}
 }
@@ -60,7 +60,7 @@ func (m *Machine) listLostSignals(finished *record.CallRecord) (signals []record
 func (m *Machine) releaseSignals(c *call) {
 	m.saveLostSignals(c)
 	isFailedRedrive := c.IsFailure() && c.IsIndependent() && !c.GetOptions().Origin.IsZero()
-	if !isFailedRedrive || c.AckedSignalCount == c.SignalCount || !m.hasFormat(record.DecisionFormat) {
+	if !isFailedRedrive || c.AckedSignalCount == c.SignalCount {
 		m.storage.DeleteSignals(c.ID.Counter)
 	}
 }
@@ -77,7 +77,7 @@ func (m *Machine) draftKeptSignals(draft *Draft, c *call, failed *record.CallRec
 
 // saveLostSignals must precede the deletion of the signals of c, which has just finished.
 func (m *Machine) saveLostSignals(c *call) {
-	if c.State == base.StateDone || c.AckedSignalCount == c.SignalCount || !c.mayBeRepeatedByParent() || !m.hasFormat(record.DecisionFormat) {
+	if c.State == base.StateDone || c.AckedSignalCount == c.SignalCount || !c.mayBeRepeatedByParent() {
 		return
 	}
 	if len(m.storage.ListSteps(c.Options.Parent)) == 0 { // The parent's steps have expired.

@@ -56,9 +56,7 @@ func (m *Machine) endChildren(r *run, state base.State) {
 	}
 	key := int64(r.ID)
 	entries := m.storage.ListEntries(record.ChildIndex, record.Entry{Key: key}, key, math.MaxInt)
-	if m.hasFormat(record.DecisionFormat) {
 		r.ChildCount = len(entries)
-	}
 	isOmitted := m.listOmittedChildren(r)
 	// Newest first: cancelling an ordered call would otherwise bind its successor.
 	for _, entry := range slices.Backward(entries) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // maxPresumedCrashCount bounds Meta.PresumedCrashes, which keeps the latest ones.
@@ -29,7 +28,7 @@ func (m *Machine) saveCrashBaseline(tasks []*task) {
 }
 
 func (m *Machine) recordPresumedCrash() {
-	if m.predecessorProcessID != 0 && m.hasFormat(record.DecisionFormat) {
+	if m.predecessorProcessID != 0 {
 		processIDs := append(slices.Clip(m.meta.PresumedCrashes), m.predecessorProcessID)
 		m.editMeta().PresumedCrashes = processIDs[max(len(processIDs)-maxPresumedCrashCount, 0):]
 	}

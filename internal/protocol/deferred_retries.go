@@ -27,9 +27,9 @@ func (m *Machine) NoteReplayedPath(a *Attempt, keys []record.StepKey) {
 	m.updateSteps(a, keys, func(step *record.Step) { step.IsOnReplayedPath, step.IsOnErrorPath = true, false })
 }
 
-// MayUndoStep reports whether a hook gets to undo the step key if the run of a fails. It is false before record.DecisionFormat.
+// MayUndoStep reports whether a hook gets to undo the step key if the run of a fails.
 func (m *Machine) MayUndoStep(a *Attempt, key record.StepKey) bool {
-	if key.Kind != record.ChildStep || !m.hasFormat(record.DecisionFormat) {
+	if key.Kind != record.ChildStep {
 		return key.Kind == record.ValueStep && a.run.RequiresAbortHook
 	}
 	step, _ := m.storage.LoadStep(a.run.ID, key)

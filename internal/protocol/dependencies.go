@@ -103,8 +103,7 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 // traceFailedRun continues trace at what has to end before the re-drive r can take over the steps of its failed run.
 func (m *Machine) traceFailedRun(r *run, trace wire.Trace) {
 	failed, found := m.storage.LoadFailedRun(r.FormatFailedRunKey(r.channel.Peer))
-	isForDrain := trace.Waiter.IsZero()
-	if !found || !isForDrain && !m.hasFormat(record.DecisionFormat) { // A compensation could not overtake, and would fail.
+	if !found {
 		return
 	}
 	if failed.IsAbortPending {

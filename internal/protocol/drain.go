@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -63,9 +62,6 @@ func (m *Machine) StartDrain() error {
 	if !m.meta.Draining {
 		meta := m.editMeta()
 		meta.Draining, meta.DrainStartedAfter = true, m.lastID
-		if !m.mayEvictCalls() {
-			m.restoreAllRecords(func(key record.EvictionKey) bool { return key.IsCall })
-		}
 	}
 	for _, p := range m.listPeers() {
 		m.touch(p)
@@ -166,7 +162,7 @@ func (m *Machine) askForDrainAck(p *peer) {
 		m.armTimer(&p.timer, base.ComputeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
 		s.sentNoticeCount++
 	default:
-		m.send(s, &wire.Drain{IsRemoval: s.supportsHandoff() && m.meta.Shards.Held.IsEmpty(), Schedules: m.listScheduleCursors(s)})
+		m.send(s, &wire.Drain{IsRemoval: m.meta.Shards.Held.IsEmpty(), Schedules: m.listScheduleCursors(s)})
 		m.armTimer(&p.timer, drainResendInterval, p)
 		s.hasSentDrain = true
 	}
@@ -191,7 +187,7 @@ func (m *Machine) receiveDrain(s *session, drain *wire.Drain) {
 			}
 		}
 	}
-	if !drain.IsRemoval && s.supportsHandoff() { // The peer shuts down, or will ask again.
+	if !drain.IsRemoval { // The peer shuts down, or will ask again.
 		m.receiveReport(s)
 		return
 	}
@@ -214,7 +210,7 @@ func (m *Machine) answerDrain(s *session) {
 	switch {
 	case !s.isEstablished(): // The peer repeats the Drain on its next session.
 	case s.peer.hasOpenRecords() || m.hasUnsavedRelease(s.peer) || m.hasDependentCalls(s.peer),
-		s.supportsHandoff() && s.channel.Drain == wire.NotDrained:
+		s.channel.Drain == wire.NotDrained:
 		s.conn.Send(nil) // Shows that the connection is alive.
 	default:
 		m.send(s, &wire.DrainAck{})

@@ -6,9 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // failedChildStorage has a failed run with one child step.
@@ -37,25 +35,13 @@ func TestRedriveIsRefusedIfFailedChildRanAtWireVersion2(t *testing.T) {
 	require.Equal(t, base.CodeRedriveRefused, base.GetCode(err))
 }
 
-func TestAbandonedRunWaitsForUpgradeOfItsCaller(t *testing.T) {
-	f := newEditFixture()
-	f.callee.machine.inheritRun(f.run)
-	f.run.AwaitsOutcome, f.callee.getSession().hello.MaxVersion = true, wire.HandoffVersion-1
-	f.callee.machine.sendOutcomeQuery(f.run.channel, []*run{f.run})
-	require.True(t, f.run.AwaitsOutcome)
-}
-
 func TestChildOfFormat6RequiresOnlyItsCompensateHook(t *testing.T) {
 	f := newEditFixture()
 	m, child := f.caller.machine, f.call
-	m.formatVersion, child.RequiresResultHook, child.Options = undo.NewValue(record.SummaryFormat), false, &record.CallOptions{Parent: 1}
-	child.task.method.functions[CompensateHook] = testFunction(CompensateHook)
-	for _, change := range []func(){func() { m.editCall(child) }, func() { m.completeHook(&child.task, ResultHook, false) }} {
-		change()
-		require.False(t, child.RequiresCompensateHook, "0579392 cannot read this flag")
-		require.True(t, child.task.requiresHook(CompensateHook))
-		require.False(t, child.task.requiresHook(ResultHook))
-	}
+	child.Hook, child.RequiresResultHook, child.Options = requiredCompensateHook, false, &record.CallOptions{Parent: 1}
+	child.task.method.functions[ResultHook] = nil
+	require.True(t, child.task.requiresHook(CompensateHook))
+	require.False(t, child.task.requiresHook(ResultHook))
 	m.failHook(&child.task, m.newMissingFunctionError(child.task.method, "hook")) // 0579392 does so if the child finishes before Start.
 	require.False(t, child.task.requiresHook(ResultHook))
 }
@@ -71,7 +57,7 @@ func TestRedriveOfResolvedChildNeedsItsSteps(t *testing.T) {
 func TestChildOfFormat6KeepsWaitingForFailedResultHook(t *testing.T) {
 	f := newEditFixture()
 	m, child := f.caller.machine, f.call
-	m.formatVersion, child.RequiresResultHook, child.Options = undo.NewValue(record.SummaryFormat), false, &record.CallOptions{Parent: 1}
+	child.RequiresResultHook, child.Options = false, &record.CallOptions{Parent: 1}
 	child.ResultPending = true
 	m.failHook(&child.task, base.Errorf(base.CodeInvalidArgument, "the hook has failed"))
 	for range 3 {

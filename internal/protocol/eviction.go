@@ -226,9 +226,6 @@ func (m *Machine) checkEvictedCounts(stored []record.EvictedGroup) error {
 	for _, group := range stored {
 		byChannel[group.Channel] = byChannel[group.Channel].Add(group.EvictedCounts)
 		byMethod[group.Method] = byMethod[group.Method].Add(group.EvictedCounts)
-		if group.Calls > 0 && !m.mayEvictCalls() {
-			return fmt.Errorf("%d calls of %s are evicted during a drain", group.Calls, group.Method)
-		}
 	}
 	for _, ch := range m.channels {
 		if ch.evicted.Get() != byChannel[ch.ID] {

@@ -3,8 +3,6 @@ package protocol
 import (
 	"errors"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/envelope"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -49,37 +47,5 @@ func (m *Machine) advanceFormat() {
 		m.formatVersion.Set(&m.transaction.undo, version)
 		m.storage.RaiseFormat(version)
 		m.forceCommit()
-	}
-}
-
-// convertPayload returns payload as the database's format stores it.
-func (m *Machine) convertPayload(payload []byte, maxBytes int) []byte {
-	if m.hasFormat(record.EnvelopeFormat) {
-		return payload
-	}
-	return envelope.Downgrade(payload, maxBytes)
-}
-
-func (m *Machine) newPayload(data []byte) record.Payload {
-	return record.Payload{Data: m.convertPayload(data, m.limits.MaxPayloadBytes)}
-}
-
-// downgradePayloads prepares message, which its sender owns, for a peer before wire.EnvelopeVersion.
-func (m *Machine) downgradePayloads(message wire.Message) {
-	switch message := message.(type) {
-	case *wire.Call:
-		message.Request = envelope.Downgrade(message.Request, m.limits.MaxPayloadBytes)
-	case *wire.Status:
-		message.Response = envelope.Downgrade(message.Response, m.limits.MaxPayloadBytes)
-	case *wire.LateResult:
-		m.downgradePayloads(&message.Status)
-	case *wire.RecordPage:
-		for index := range message.Runs {
-			m.downgradePayloads(&message.Runs[index])
-		}
-	case *wire.SignalBatch:
-		for index := range message.Signals {
-			message.Signals[index].Payload = envelope.Downgrade(message.Signals[index].Payload, base.MaxSignalBytes)
-		}
 	}
 }

@@ -47,9 +47,7 @@ func (r *CallRequest) RecordOwner() {
 
 // findCallKey returns the name under which the idempotency key of request is stored, or is to be stored.
 func (m *Machine) findCallKey(draft *Draft, request *CallRequest) (name string, first record.KeyRecord, found bool, _ error) {
-	if m.hasFormat(record.SummaryFormat) { // Every node names its HTTP clients, but an earlier release does not call RecordOwner.
 		request.RecordOwner()
-	}
 	sharedName := request.Method.Service + "/" + request.Method.Name + "/" + request.IdempotencyKey
 	client, hasLabel := request.Labels[record.ClientLabel]
 	if !hasLabel || client == record.AnyClient {
@@ -65,10 +63,6 @@ func (m *Machine) findCallKey(draft *Draft, request *CallRequest) (name string, 
 	}
 	stored, err := m.readFirstCall(draft, first.CallID)
 	if stored.HasStoredOwner() && stored.GetClient() != client {
-		if client == "" && !m.hasFormat(record.DecisionFormat) { // A leader of an earlier release would not look for ownName.
-			err = base.Errorf(base.CodeCommitUnknown, "an HTTP client has used idempotency key %q, which an earlier release shares with it; "+
-				"repeat the call with the same key once every node is upgraded", request.IdempotencyKey)
-		}
 		return ownName, record.KeyRecord{}, false, err
 	}
 	return sharedName, first, true, err

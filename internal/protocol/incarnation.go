@@ -112,18 +112,14 @@ func (m *Machine) computeFirstRevision() uint64 {
 }
 
 // GetFailureRevisionFloor returns the start of the revisions that a database reports for its failed and cancelled calls. A recovery
-// does not rewrite those calls, although the lost commits may have raised their revisions with a re-drive. Before
-// record.DecisionFormat it is 0, since an earlier release may lead next and would report lower revisions.
-func GetFailureRevisionFloor(incarnation base.Incarnation, formatVersion int) uint64 {
-	if formatVersion < record.DecisionFormat {
-		return 0
-	}
+// does not rewrite those calls, although the lost commits may have raised their revisions with a re-drive.
+func GetFailureRevisionFloor(incarnation base.Incarnation) uint64 {
 	return GetGeneration(incarnation) << revisionBits
 }
 
 // GetFailureRevisionFloor is the function of that name for this database.
 func (m *Machine) GetFailureRevisionFloor() uint64 {
-	return GetFailureRevisionFloor(m.meta.Incarnation, m.formatVersion.Get())
+	return GetFailureRevisionFloor(m.meta.Incarnation)
 }
 
 // RaiseRevision moves revision into the range that starts at floor, unless it is there already.

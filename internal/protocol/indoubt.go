@@ -122,7 +122,7 @@ func (m *Machine) ResolveCall(id base.CallID, resolution Resolution) error {
 // moveToSuccessor records that an operator has found or entered the effect of c in the database that replaced its callee's. Only the
 // loss of that database then lists the call for a recovery.
 func (m *Machine) moveToSuccessor(c *call) {
-	if c.Sequence == 0 || !m.hasFormat(record.DecisionFormat) {
+	if c.Sequence == 0 {
 		return
 	}
 	bound := m.getChannel(c.Channel)

@@ -135,7 +135,7 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 			}
 		}
 	}
-	if page.Next == 0 && s.hello.MaxVersion >= wire.RecordSummaryVersion {
+	if page.Next == 0 {
 		page.Summary = m.buildRecordSummary(s.peer)
 	}
 	m.sendAfterCommit(s, page)

@@ -93,8 +93,7 @@ func (m *Machine) followEdge(c *call, edge waitgraph.Edge, trace wire.Trace) {
 
 func (m *Machine) breakOrderingCycle(c, blocker *call, mustFail bool) {
 	m.events[eventOrderingCycleBroken]++
-	// A compensation overtakes instead, which an earlier release expects only of children.
-	if mustFail && (!c.Options.IsCompensation || !m.hasFormat(record.DecisionFormat)) {
+	if mustFail && !c.Options.IsCompensation { // A compensation overtakes instead.
 		m.finishCall(c, base.StateFailed, nil, convertError(base.Errorf(base.CodeDeadlock,
 			"call %s holds ordering key %q, and waits for this call through another ordering key or Method.Wait; "+
 				"use the keys in one order, and RunChild in handlers",

@@ -19,7 +19,7 @@ type peerCoverage struct {
 	// hello is the peer's latest, and seenIncarnations are those of this instance that its Hellos have named.
 	hello            *wire.Hello
 	seenIncarnations []base.Incarnation
-	// summary is nil for a peer before wire.RecordSummaryVersion.
+	// summary comes with the last page of the list.
 	summary *wire.RecordSummary
 	// listed has the bindings in the peer's list that this database lacks, by channel tag.
 	listed map[uint64]map[wire.Sequence]bool
@@ -86,9 +86,7 @@ func (m *Machine) listUnaccountedPeriods() []base.UnaccountedPeriod {
 		case scan.hasReplacedDatabase():
 			period.Reason = "it has lost commits too, or was replaced"
 		case scan.summary == nil:
-			if slices.ContainsFunc(scan.seenIncarnations, func(seen base.Incarnation) bool { return slices.Contains(m.meta.Predecessors, seen) }) {
-				period.Reason = "its release does not report whether it has deleted records"
-			}
+			period.Reason = "it has not reported whether it has deleted records"
 		default:
 			if period.MaxCalls = scan.countDeletedCalls(); period.MaxCalls > 0 {
 				period.Reason = "it has deleted the records, because its retention has ended"

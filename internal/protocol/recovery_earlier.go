@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Peers list their records of every predecessor. Those of an incarnation that was replaced before the latest loss have been in the
@@ -18,7 +17,7 @@ type earlierLoss struct {
 // storeListedPeers records which peers the final report covers.
 func (m *Machine) storeListedPeers() {
 	for _, scan := range listByKey(m.recovery.scans) {
-		if ch := scan.peer.getLiveChannel(); ch != nil && scan.isListed.Get() && m.hasFormat(record.DecisionFormat) {
+		if ch := scan.peer.getLiveChannel(); ch != nil && scan.isListed.Get() {
 			m.editChannel(ch)
 			ch.HasListedRecords = true
 			m.forceCommit()

@@ -161,9 +161,7 @@ func (m *Machine) linkNewCall(c *call) {
 	if c.Options == nil {
 		return
 	}
-	if !c.Method.IsTimer() || m.hasFormat(record.DecisionFormat) {
 		m.replaceEntry(record.CompensationIndex, record.Entry{}, c.GetCompensationEntry())
-	}
 	if c.Options.Redrives.IsZero() {
 		return
 	}
@@ -184,9 +182,7 @@ func (m *Machine) settleCompensation(c *call) {
 	if c.Options == nil || c.Options.Compensates.IsZero() {
 		return
 	}
-	indexed := c.CallRecord
-	indexed.ResultPending = c.ResultPending && m.hasFormat(record.DecisionFormat) // An earlier release would not remove the entry later.
-	if indexed.GetCompensationEntry().Call == 0 {
+	if c.GetCompensationEntry().Call == 0 {
 		m.storage.RemoveEntry(record.CompensationIndex, record.Entry{Key: record.GetCompensationKey(c.Options.Compensates), Call: c.ID.Counter})
 	}
 }

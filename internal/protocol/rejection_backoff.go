@@ -19,7 +19,7 @@ func (m *Machine) noteRejectionBackoff(dueAt base.WallTime) {
 	}
 	pending.lastAt = max(pending.lastAt, dueAt)
 	m.rejectionBackoffs.Set(&m.transaction.undo, pending)
-	if m.hasFormat(record.DecisionFormat) && dueAt > m.meta.BackoffEnd { // The next process can have an earlier clock.
+	if dueAt > m.meta.BackoffEnd { // The next process can have an earlier clock.
 		m.editMeta().BackoffEnd = dueAt
 	}
 }

@@ -20,8 +20,7 @@ const (
 	maxDeferredHookDelay = time.Hour
 )
 
-// requiredCompensateHook is CallRecord.Hook of a child that has RequiresCompensateHook before record.DecisionFormat. Release 0579392 waits for a
-// missing hook that has failures. An even number keeps OnResult before OnCompensate.
+// requiredCompensateHook is the value of CallRecord.Hook that stood for RequiresCompensateHook before record.DecisionFormat.
 var requiredCompensateHook = record.Execution{Failures: 2}
 
 // mayHaveOnlyHookMarker reports whether c.Hook.Failures may come from requiredCompensateHook, and from the waits of 0579392 that it has caused.
@@ -36,19 +35,15 @@ func (c *call) mayHaveOnlyHookMarker() bool {
 // recordCallHooks adds the hooks of this release to c, which must be under edit.
 func (m *Machine) recordCallHooks(c *call) {
 	hasCompensateHook := c.task.method.has(CompensateHook) && c.Options != nil && c.Options.Parent != 0
-	switch {
-	case c.Method.IsTimer():
-	case m.hasFormat(record.DecisionFormat):
+	if !c.Method.IsTimer() {
 		c.RequiresResultHook = c.RequiresResultHook || c.task.method.has(ResultHook)
 		c.RequiresCompensateHook = c.RequiresCompensateHook || hasCompensateHook
-	case hasCompensateHook && c.Hook == record.Execution{}:
-		c.Hook = requiredCompensateHook
 	}
 }
 
 // recordAbortHook is recordCallHooks for a run.
 func (m *Machine) recordAbortHook(r *run) {
-	r.RequiresAbortHook = r.RequiresAbortHook || r.task.method.has(AbortHook) && m.hasFormat(record.DecisionFormat)
+	r.RequiresAbortHook = r.RequiresAbortHook || r.task.method.has(AbortHook)
 }
 
 // mayHaveAbortHook reports whether r has to wait for an abort hook. Without a handler, as after the rollback of a deploy, the hook of

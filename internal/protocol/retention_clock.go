@@ -4,17 +4,12 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // Retention periods and RejectionTimeout pass on the retention clock, which counts only monotonic time. Each process continues it from
 // Meta.RetentionTime, since it cannot tell downtime from a wrong wall clock. So no wall clock shortens them.
 
-// getRetentionTime returns the wall time while an earlier release, which compares the stored times with that, may run the database.
 func (m *Machine) getRetentionTime() base.WallTime {
-	if !m.hasFormat(record.DecisionFormat) {
-		return m.now.Wall
-	}
 	return m.retentionOrigin.Add(m.now.Monotonic)
 }
 
@@ -22,9 +17,7 @@ func (m *Machine) getRetentionTime() base.WallTime {
 func (m *Machine) saveRetentionTime() {
 	const savesPerRetention, maxInterval = 16, time.Minute
 	interval := min(m.limits.Retention/savesPerRetention, maxInterval)
-	if now := m.getRetentionTime(); !m.hasFormat(record.DecisionFormat) {
-		m.retentionOrigin = now.Add(-m.now.Monotonic) // The upgrade then continues from the times that were stored last.
-	} else if now >= m.meta.RetentionTime.Add(interval) {
+	if now := m.getRetentionTime(); now >= m.meta.RetentionTime.Add(interval) {
 		m.editMeta().RetentionTime = now
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/protocol/routing"
-	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -52,10 +51,7 @@ func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.Call
 		if owner, isOwned := m.directory.GetOwner(service, int(earlier.Shard)); isOwned {
 			return earlier.Shard, owner, nil
 		}
-		if m.hasFormat(record.DecisionFormat) { // An earlier release has no route for a shard without an owner.
-			return earlier.Shard, m.GetPeerName(earlier.Channel), nil
-		}
-		return wire.NoShard, m.GetPeerName(earlier.Channel), nil
+		return earlier.Shard, m.GetPeerName(earlier.Channel), nil
 	case earlier.Shard != wire.NoShard || earlier.GetOptions().Instance != "":
 		return earlier.Shard, earlier.GetOptions().Instance, nil
 	case len(instances) == 1:
@@ -103,14 +99,6 @@ func (m *Machine) isUnassignedShard(service string, shard wire.Shard) bool {
 // isRoutedWithoutOwner reports whether c goes to the peer of s by Options.Instance, because its shard has no owner.
 func (m *Machine) isRoutedWithoutOwner(c *call, s *session) bool {
 	return c.GetOptions().Instance == s.peer.name && m.isUnassignedShard(c.Method.Service, c.Shard)
-}
-
-// getSentShard omits the shard of c for a callee that does not know wire.CallTerms.AllowsUnassignedShard.
-func (m *Machine) getSentShard(c *call, s *session) wire.Shard {
-	if s.hello.MaxVersion < wire.DecisionVersion && m.isRoutedWithoutOwner(c, s) {
-		return wire.NoShard
-	}
-	return c.Shard
 }
 
 // getReceivedShard returns the shard that this instance must own to run message, or wire.NoShard.

@@ -199,12 +199,7 @@ func (m *Machine) advanceSchedules() {
 // advanceSchedule handles the due ticks of s, and returns the delay until it has more to do.
 func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
 	current := s.GetRecord(m.meta.Schedules, m.now.Wall)
-	defer func() {
-		if !m.hasFormat(record.EnvelopeFormat) {
-			current.Gaps = record.ScheduleGaps{}
-		}
-		m.saveSchedules(schedule.SetRecord(m.meta.Schedules, current))
-	}()
+	defer func() { m.saveSchedules(schedule.SetRecord(m.meta.Schedules, current)) }()
 	if schedule.IsAheadOfClock(&current, m.now.Wall) {
 		m.Warn("a schedule has handled ticks that are ahead of the clock, which do not fire again; check the clocks of the service",
 			"schedule", s.Name, "handled_through", current.Through.Time(), "next_tick", s.GetNextTick(current, m.now.Wall).Time())

@@ -42,10 +42,6 @@ func (m *Machine) findSignalSession(c *call) *session {
 	if s == nil || c.RunCounter == 0 && c.delivery.sentOn != s {
 		return nil
 	}
-	if s.hello.MaxVersion < wire.SignalVersion {
-		m.Warn("signals wait at the caller until their callee is upgraded", "call", c.ID, "callee", s.peer.name)
-		return nil
-	}
 	return s
 }
 

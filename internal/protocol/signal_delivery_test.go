@@ -26,25 +26,6 @@ func (s *singleCallSignals) ListSignals(_ base.RecordID, after uint64, _ int) []
 
 func (*singleCallSignals) LoadKey(string) (record.KeyRecord, bool) { return record.KeyRecord{}, false }
 
-// A peer of version 2 would close the connection at a message of an unknown kind.
-func TestSignalsWaitUntilCalleeIsUpgraded(t *testing.T) {
-	pair := newTestPair(LongHandler)
-	machine := pair.caller.machine
-	machine.storage = &singleCallSignals{Storage: machine.storage}
-	pair.startCall()
-	pair.caller.getSession().hello.MaxVersion = wire.SignalVersion - 1
-	pair.commit(pair.caller, func() {
-		var draft Draft
-		require.NoError(t, machine.DraftSignal(&draft, &SignalRequest{Call: pair.calls[0].id, Signal: wire.Signal{Name: "approval"}}))
-		machine.ApplyDraft(&draft)
-	})
-	require.Zero(t, machine.GetEvents()["signal_sent"])
-
-	pair.commit(pair.caller, func() { machine.closeSession(pair.caller.getSession(), errSessionReplaced) })
-	pair.now.Monotonic += 2 * machine.limits.MaxDialBackoff
-	pair.commit(pair.caller, func() { machine.Advance(machine.writerLoad) })
-	require.Equal(t, uint64(1), machine.GetEvents()["signal_sent"])
-}
 
 func TestResubmittedRunRepeatsNoSignalUnderAnotherKey(t *testing.T) {
 	for name, test := range map[string]struct {

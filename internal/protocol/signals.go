@@ -98,7 +98,6 @@ func (m *Machine) applySignals(draft *Draft) {
 		m.editCall(c)
 		c.SignalCount++
 		m.saveSentSignal(c, signal)
-		signal.Payload = m.convertPayload(signal.Payload, base.MaxSignalBytes)
 		m.storage.SaveSignal(signal.call, record.Signal{Signal: signal.Signal, Number: c.SignalCount, StoredAt: m.now.Wall})
 	}
 }
@@ -124,7 +123,6 @@ func (m *Machine) storeSignals(r *run, signals []wire.Signal) {
 	for _, signal := range signals {
 		m.events[eventSignalReceived]++
 		r.SignalCount++
-		signal.Payload = m.convertPayload(signal.Payload, base.MaxSignalBytes)
 		m.storage.SaveSignal(r.ID, record.Signal{Signal: signal, Number: r.getSignalOffset() + r.SignalCount, StoredAt: m.now.Wall})
 	}
 	if r.awaitsSignal() {

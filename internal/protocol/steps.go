@@ -70,21 +70,14 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 // SaveStep adds or replaces a step, without counting it as progress.
 func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r := a.run
-	if m.hasFormat(record.DecisionFormat) {
-		a.lastSequence++
-		step.Sequence = a.lastSequence
-	} else if step.Kind == record.FailureStep {
-		return
-	}
+	a.lastSequence++
+	step.Sequence = a.lastSequence
 	m.editRun(r)
 	r.HasSteps, step.Epoch, step.Build = true, m.position.Epoch, a.build
 	if running := a.runningStep.Swap(nil); running != nil {
 		step.StartedAt = cmp.Or(step.StartedAt, min(running.startedAt, m.now.Wall)) // The transaction's time can be the earlier one.
 	}
 	step.Attempt, step.StartedAt, step.SavedAt = r.Attempt, cmp.Or(step.StartedAt, m.now.Wall), m.now.Wall
-	if step.Kind == record.ValueStep {
-		step.Value = m.newPayload(step.Value).Data
-	}
 	if step.Kind == record.ErrorStep || step.Kind == record.FailureStep {
 		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
 		step.FailedChild, step.FirstSequence = stored.FailedChild, stored.FirstSequence

@@ -69,11 +69,7 @@ func (s *session) reconcile(m *Machine) {
 		return
 	}
 	m.events[eventProbeSent]++
-	if s.hasDeliveryVersion() {
 		m.send(s, probe)
-	} else {
-		m.send(s, &wire.Report{})
-	}
 	m.armTimer(&s.probeTimer, max(m.getResendTimeout(s, repeatCount+1, 0), s.timeouts.GetRepeatDelay(m.now.Monotonic)), s)
 }
 
@@ -87,9 +83,6 @@ func (m *Machine) receiveProbeReply(s *session, reply *wire.BatchProbeReply) {
 
 func (m *Machine) receiveReportAck(s *session, ack *wire.ReportAck) {
 	m.fencing.NoteReportAck(s.peer.name, ack.Commit)
-	if !s.hasDeliveryVersion() {
-		m.receiveProbeReply(s, &wire.BatchProbeReply{Number: s.prober.GetNumber()})
-	}
 }
 
 // receiveBatchProbe keeps only the latest probe of a batch, so a queue of repetitions costs one reply.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // A deploy can remove or change the step in which an evicted run waits for a signal, and nothing else would wake that run. So another
@@ -65,7 +64,7 @@ func (m *Machine) advanceWaitScan() {
 
 // saveWaitBuild records that this executable began each evicted wait for a signal, unless the scan is incomplete.
 func (m *Machine) saveWaitBuild() {
-	if m.waitScan.nextID.Get() == 0 && m.hasFormat(record.DecisionFormat) && m.meta.WaitBuild != m.getBuild() {
+	if m.waitScan.nextID.Get() == 0 && m.meta.WaitBuild != m.getBuild() {
 		m.editMeta().WaitBuild = m.getBuild()
 	}
 }

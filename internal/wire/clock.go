@@ -9,14 +9,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
-// ClockVersion is the first version that has ClockQuery, ClockReport, Hello.Clock and CallTerms.ExpiresBy.
-const ClockVersion = 4
-
 const (
-	kindHelloWithClock messageKind = 60
-	kindClockQuery     messageKind = 61
-	kindClockReport    messageKind = 62
-	// These two need DecisionVersion.
+	kindHelloWithClock  messageKind = 60
+	kindClockQuery      messageKind = 61
+	kindClockReport     messageKind = 62
 	kindWallClockQuery  messageKind = 64
 	kindWallClockReport messageKind = 65
 )

@@ -7,10 +7,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
-// DeliveryVersion is the first version that has the messages of this file, LeaseRequest.Calls and
-// Demand.HasSpareCredit, and that lets a caller hold several turns.
-const DeliveryVersion = 3
-
 // MaxProbedCalls bounds the calls of one BatchProbe.
 const MaxProbedCalls = 4096
 

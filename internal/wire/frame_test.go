@@ -88,6 +88,17 @@ func newSampleFrame() Frame {
 	}
 }
 
+// newAcceptedFrame is newSampleFrame with Hellos that offer a supported version.
+func newAcceptedFrame() Frame {
+	frame := newSampleFrame()
+	for _, message := range frame.Messages {
+		if hello, isHello := message.(*Hello); isHello {
+			hello.MaxVersion = max(hello.MaxVersion, MinVersion)
+		}
+	}
+	return frame
+}
+
 func encodeMessage(message Message) []byte {
 	return AppendMessage(AppendHeader(nil, newSampleFrame().Header), message)
 }
@@ -116,7 +127,7 @@ func TestRoundTrip(t *testing.T) {
 	unassignedShard := Frame{Messages: []Message{
 		&Call{Sequence: 1, Method: base.MethodName{Service: "a", Name: "b"}, Terms: &CallTerms{AllowsUnassignedShard: true}},
 	}}
-	for _, expected := range []Frame{newSampleFrame(), {}, differentMethods, unassignedShard} {
+	for _, expected := range []Frame{newAcceptedFrame(), {}, differentMethods, unassignedShard} {
 		decoded, err := DecodeFrame(AppendFrame(nil, expected))
 		require.NoError(t, err)
 		require.Equal(t, expected, decoded)
@@ -133,7 +144,7 @@ func requireMalformed(t *testing.T, data []byte, expectedText string) {
 
 func TestTruncatedFramesAreRefused(t *testing.T) {
 	headerLength := len(AppendHeader(nil, newSampleFrame().Header))
-	for _, message := range newSampleFrame().Messages {
+	for _, message := range newAcceptedFrame().Messages {
 		data := encodeMessage(message)
 		for length := range data {
 			if length != headerLength {
@@ -146,8 +157,8 @@ func TestTruncatedFramesAreRefused(t *testing.T) {
 func TestInvalidFieldsAreRefused(t *testing.T) {
 	longText := strings.Repeat("x", base.MaxTextBytes+1)
 	for expectedText, message := range map[string]Message{
-		`From is "a\nb"`:       &Hello{MinVersion: 2, MaxVersion: 2, From: "a\nb", To: "b", Incarnation: 1},
-		"Retired is 0":         &Hello{MinVersion: 2, MaxVersion: 2, From: "a", To: "b"},
+		`From is "a\nb"`:       &Hello{MinVersion: 2, MaxVersion: 5, From: "a\nb", To: "b", Incarnation: 1},
+		"Retired is 0":         &Hello{MinVersion: 2, MaxVersion: 5, From: "a", To: "b"},
 		"Sequence is 0":        &Probe{},
 		"Held length is 4097":  &BatchProbeReply{Held: make([]Sequence, MaxProbedCalls+1)},
 		"Shard is 1024":        &Call{Sequence: 1, Shard: base.ShardCount},
@@ -181,11 +192,15 @@ func TestHelloWithoutCommonVersion(t *testing.T) {
 	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
 	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
-	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 2 to 6")
+	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 5 to 6")
+
+	_, err = DecodeFrame(encodeMessage(&Hello{MinVersion: 2, MaxVersion: 4, From: "a", To: "b", Incarnation: 1}))
+	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
+	require.ErrorContains(t, err, "stop all nodes of its service")
 }
 
 func FuzzDecodeFrame(f *testing.F) {
-	for _, message := range newSampleFrame().Messages {
+	for _, message := range newAcceptedFrame().Messages {
 		f.Add(encodeMessage(message))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

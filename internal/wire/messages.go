@@ -10,14 +10,11 @@ import (
 
 // The wire format versions that this build speaks.
 const (
-	MinVersion = 2
+	MinVersion = DecisionVersion
 	MaxVersion = Version6
 )
 
-// EnvelopeVersion is the first version whose payloads can be sealed by package envelope.
-const EnvelopeVersion = 4
-
-// DecisionVersion is the first version with the fields that database format 7 stores.
+// DecisionVersion is the version of release b445def9.
 const DecisionVersion = 5
 
 // Version6 is the first version that release b445def9 does not speak. An instance offers it only once its database has format 8.
@@ -106,7 +103,7 @@ type Hello struct {
 	Draining bool
 	// StandingCredit is the window of the fresh lane of each method that has no Lease.
 	StandingCredit Credit
-	// Clock is the sender's monotonic time, or 0. It is set once the sender has had a Hello of ClockVersion.
+	// Clock is the sender's monotonic time, or 0. It is set once the sender has had a Hello.
 	Clock time.Duration
 	// IsDrained, which needs Clock, says that the sender has finished a drain, holds no shard, and has never had a call with the receiver.
 	IsDrained bool
@@ -122,7 +119,7 @@ type Call struct {
 	Deadline base.WallTime
 	Metadata map[string]string
 	Request  []byte
-	// Terms is nil if all of its fields are zero, and in a session before CallTermsVersion.
+	// Terms is nil if all of its fields are zero.
 	Terms *CallTerms
 }
 
@@ -134,7 +131,7 @@ type Cancel struct {
 	Number   uint64
 	// IsDeadline lets the run keep the cause, which the caller can lose with its disk.
 	IsDeadline bool
-	// IsResumable, from CallTermsVersion on, says that a re-drive of the parent may repeat the call, so the callee keeps its steps.
+	// IsResumable says that a re-drive of the parent may repeat the call, so the callee keeps its steps.
 	IsResumable bool
 }
 
@@ -165,9 +162,9 @@ type Status struct {
 	CancelNumber uint64
 	// Rejected says that the call never started here and may be bound again.
 	Rejected bool
-	// HasNoEffect, from DecisionVersion on, says that no step of the failed or cancelled run has left an effect.
+	// HasNoEffect says that no step of the failed or cancelled run has left an effect.
 	HasNoEffect bool
-	// FirstLostSignal, from DecisionVersion on, is the number of the first signal that the failed or cancelled run leaves to no re-drive.
+	// FirstLostSignal is the number of the first signal that the failed or cancelled run leaves to no re-drive.
 	FirstLostSignal uint64
 	// AckNow asks for an Ack without the usual delay.
 	AckNow bool

@@ -10,9 +10,6 @@ import (
 // The messages in this file travel on the current channel between two instances, and are about
 // their retired channels.
 
-// RecordSummaryVersion is the first version that has RecordPage.Summary.
-const RecordSummaryVersion = 4
-
 const kindLastRecordPage messageKind = 63
 
 // LateResult is the Status of a run of a retired channel. The receiver matches it by its CallID.
@@ -71,7 +68,7 @@ type RetainedCall struct {
 	RunID      base.RecordID
 }
 
-// OutcomeQuery asks a caller for the final states of the calls whose runs a recovery has abandoned. It needs HandoffVersion.
+// OutcomeQuery asks a caller for the final states of the calls whose runs a recovery has abandoned.
 type OutcomeQuery struct {
 	Calls []RetainedCall
 }

@@ -7,9 +7,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
-// SignalVersion is the first version that has the messages of this file.
-const SignalVersion = 3
-
 const (
 	kindSignalBatch messageKind = 70
 	kindSignalAck   messageKind = 71

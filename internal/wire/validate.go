@@ -54,8 +54,8 @@ func (m *Hello) hasCommonVersion() bool {
 func (m *Hello) validateFields() error {
 	if !m.hasCommonVersion() {
 		return base.Errorf(base.CodeUnsupportedVersion,
-			"the peer supports wire versions %d to %d; this build supports %d to %d",
-			m.MinVersion, m.MaxVersion, MinVersion, MaxVersion)
+			"the peer supports wire versions %d to %d; this build supports %d to %d; %s",
+			m.MinVersion, m.MaxVersion, MinVersion, MaxVersion, base.UpgradeStep)
 	}
 	if m.Incarnation == 0 || slices.Contains(m.Predecessors, 0) || slices.Contains(m.Retired, 0) {
 		return errors.New("an incarnation in Incarnation, Predecessors or Retired is 0")

@@ -54,15 +54,15 @@ type modelCaller struct {
 	isPaused     bool
 }
 
-func newModel(t *testing.T, callerCount, capacity int, roundTrip time.Duration, isPipelined bool) *model {
+func newModel(t *testing.T, callerCount, capacity int, roundTrip time.Duration) *model {
 	defaults := base.NewDefaultLimits()
 	m := &model{
 		t: t, limits: NewLimits(&defaults, callerCount, modelCalleeCount), admission: NewAdmission[*modelCaller](base.MethodName{}),
 		capacity: capacity, delay: roundTrip / 2, host: &callerHost{}, now: time.Hour, events: map[time.Duration][]func(){},
 	}
 	for range callerCount {
-		caller := &modelCaller{Window: NewWindow(base.MethodName{}, m.limits.Standing, m.limits, isPipelined)}
-		caller.flow, m.callers = m.admission.NewFlow(caller, isPipelined), append(m.callers, caller)
+		caller := &modelCaller{Window: NewWindow(base.MethodName{}, m.limits.Standing, m.limits)}
+		caller.flow, m.callers = m.admission.NewFlow(caller), append(m.callers, caller)
 	}
 	return m
 }
@@ -168,7 +168,7 @@ func TestWindowFollowsBandwidthDelayProduct(t *testing.T) {
 		callerCount, capacity int
 		roundTrip             time.Duration
 	}{{1, 1, 2 * tick}, {1, 50, 2 * tick}, {1, 50, 80 * tick}, {1, 10, 600 * tick}, {100, 2, 2 * tick}, {100, 50, 80 * tick}} {
-		m := newModel(t, test.callerCount, test.capacity, test.roundTrip, true)
+		m := newModel(t, test.callerCount, test.capacity, test.roundTrip)
 		for _, caller := range m.callers {
 			caller.backlogCalls = 1_000_000
 		}
@@ -178,21 +178,9 @@ func TestWindowFollowsBandwidthDelayProduct(t *testing.T) {
 	}
 }
 
-func TestCallerOfVersion2HoldsOneTurnAndIsNotThrottled(t *testing.T) {
-	m := newModel(t, 1, 5, 20*tick, false)
-	caller := m.callers[0]
-	caller.backlogCalls = 100_000
-	for range 1000 {
-		m.run(tick, 10)
-		require.LessOrEqual(t, caller.flow.turns.Len(), 1)
-		require.False(t, caller.isThrottled)
-	}
-	require.GreaterOrEqual(t, m.run(time.Second, 0), 80)
-}
-
 func TestThrottleBoundsFreshQueueAndEndsWithOverload(t *testing.T) {
 	const callerCount, capacity = 500, 2
-	m := newModel(t, callerCount, capacity, 2*tick, true)
+	m := newModel(t, callerCount, capacity, 2*tick)
 	m.run(time.Second, 1)
 	m.run(2*time.Second, 10*capacity)
 	require.GreaterOrEqual(t, m.run(3*time.Second, 10*capacity), 95)
@@ -204,7 +192,7 @@ func TestThrottleBoundsFreshQueueAndEndsWithOverload(t *testing.T) {
 }
 
 func TestTurnOfPausedCallerExpires(t *testing.T) {
-	m := newModel(t, 2, 10, 2*tick, true)
+	m := newModel(t, 2, 10, 2*tick)
 	m.callers[0].backlogCalls, m.callers[1].backlogCalls = 100_000, 100_000
 	m.run(time.Second, 0)
 	m.callers[0].isPaused = true
@@ -218,7 +206,7 @@ func TestTurnOfPausedCallerExpires(t *testing.T) {
 }
 
 func TestCallerStopsAtCalleeThatStartsNothing(t *testing.T) {
-	m := newModel(t, 1, 1, 2*tick, true)
+	m := newModel(t, 1, 1, 2*tick)
 	caller := m.callers[0]
 	caller.backlogCalls = 100_000
 	for turn := range uint64(100) {
@@ -230,7 +218,7 @@ func TestCallerStopsAtCalleeThatStartsNothing(t *testing.T) {
 }
 
 func TestRepeatedDemandGetsLatestGrantAndThenWaitsLonger(t *testing.T) {
-	m := newModel(t, 1, 1, 2*tick, true)
+	m := newModel(t, 1, 1, 2*tick)
 	caller, getResendTimeout := m.callers[0], func(int) time.Duration { return 200 * tick }
 	first, isRepeated := caller.NextDemand(Demand{Calls: 5}, true, m.now)
 	require.False(t, isRepeated)
@@ -266,7 +254,7 @@ func TestCancelWindowAdmitsFromBothEnds(t *testing.T) {
 }
 
 func TestNewConnectionsTogetherSendOneWindowOfFreshCalls(t *testing.T) {
-	m := newModel(t, 200, 1, 2*tick, true)
+	m := newModel(t, 200, 1, 2*tick)
 	countSentCalls := func(caller *modelCaller) (count int) {
 		for m.sendCall(caller, wire.LaneFresh) {
 			count++

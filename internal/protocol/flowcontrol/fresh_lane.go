@@ -67,7 +67,7 @@ func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Durati
 		return nil
 	}
 	f := getFlow()
-	if !f.isPipelined || f.isThrottled && now-f.throttledAt < throttleRepeatInterval+2*a.load.QueueDelay {
+	if f.isThrottled && now-f.throttledAt < throttleRepeatInterval+2*a.load.QueueDelay {
 		return nil
 	}
 	if !f.isThrottled {

@@ -12,7 +12,7 @@ import (
 // runBatch advances the time by duration, in which callCount fresh calls arrive, and returns whether the last was throttled.
 func (m *model) runBatch(load WriterLoad, duration time.Duration, callCount int) (isThrottled bool) {
 	caller := new(modelCaller)
-	caller.flow = m.admission.NewFlow(caller, true)
+	caller.flow = m.admission.NewFlow(caller)
 	for range callCount {
 		m.admission.ReceiveFreshCall(func() *Flow[*modelCaller] { return caller.flow }, m.now)
 	}
@@ -33,7 +33,7 @@ func TestLongBatchesOfManyFramesAreThrottled(t *testing.T) {
 		"shared frames": {WriterLoad{FrameCount: 10, BatchDuration: 400 * tick}, 500, false},
 		"backlog":       {WriterLoad{FrameCount: 500, BatchDuration: 400 * tick}, 10, false},
 	} {
-		m := newModel(t, 1, 1, 2*tick, true)
+		m := newModel(t, 1, 1, 2*tick)
 		m.runBatch(test.load, 600*tick, test.callCount)
 		m.runBatch(test.load, 600*tick, test.callCount)
 		require.Equal(t, test.isExpected, m.runBatch(test.load, 600*tick, test.callCount), name)
@@ -41,7 +41,7 @@ func TestLongBatchesOfManyFramesAreThrottled(t *testing.T) {
 }
 
 func TestCallersAreThrottledUntilTheFirstLift(t *testing.T) {
-	m := newModel(t, 1, 1, 2*tick, true)
+	m := newModel(t, 1, 1, 2*tick)
 	for range 5 {
 		m.runBatch(WriterLoad{QueueDelay: time.Second}, 50*tick, 1)
 	}
@@ -53,7 +53,7 @@ func TestCallersAreThrottledUntilTheFirstLift(t *testing.T) {
 
 func TestFramesOfOtherWorkDoNotDisplaceTurns(t *testing.T) {
 	grantFirstTurns := func(load WriterLoad, freshCallCount int) (turnCount, callCount int) {
-		m := newModel(t, 100, 1, 2*tick, true)
+		m := newModel(t, 100, 1, 2*tick)
 		for range 5 { // The callee throttles, so it does not pace.
 			m.runBatch(WriterLoad{QueueDelay: time.Second}, 50*tick, 1)
 		}

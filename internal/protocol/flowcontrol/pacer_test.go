@@ -8,7 +8,7 @@ import (
 )
 
 func newDrainModel(t *testing.T, callerCount, callsPerCaller int) *model {
-	m := newModel(t, callerCount, 50, 2*tick, true)
+	m := newModel(t, callerCount, 50, 2*tick)
 	for _, caller := range m.callers {
 		caller.backlogCalls = callsPerCaller
 	}
@@ -119,7 +119,7 @@ func TestLastTurnOfCallerIsNoBaseline(t *testing.T) {
 }
 
 func TestBacklogYieldsToDelayOnPathUntilThatPersists(t *testing.T) {
-	m := newModel(t, 20, 10, 2*tick, true)
+	m := newModel(t, 20, 10, 2*tick)
 	for _, caller := range m.callers {
 		caller.backlogCalls = 1_000_000
 	}
@@ -131,7 +131,7 @@ func TestBacklogYieldsToDelayOnPathUntilThatPersists(t *testing.T) {
 }
 
 func TestConnectingCallersLimitTurns(t *testing.T) {
-	m := newModel(t, 100, 50, 2*tick, true)
+	m := newModel(t, 100, 50, 2*tick)
 	utilization := 0
 	for _, caller := range m.callers {
 		caller.backlogCalls = 1_000_000

@@ -105,9 +105,6 @@ func (p *Prober[T]) startProbe() {
 	}
 }
 
-// GetNumber returns the number of the latest probe.
-func (p *Prober[T]) GetNumber() uint64 { return p.number }
-
 // ReceiveReply passes the owner and the result of each covered item to notify. It ignores a reply to any but
 // the probe in flight, and then returns false.
 func (p *Prober[T]) ReceiveReply(reply *wire.BatchProbeReply, notify func(T, ProbeResult)) bool {
