@@ -14,7 +14,7 @@ func (systemFileSystem) GetFreeBytes(directory string) int64 {
 	if syscall.Statfs(directory, &status) != nil || status.Blocks == 0 {
 		return math.MaxInt64
 	}
-	return countFreeBytes(&status, os.Geteuid() == 0)
+	return countFreeBytes(&status, os.Geteuid() == 0 && isRootMapped())
 }
 
 func countFreeBytes(status *syscall.Statfs_t, isRoot bool) int64 {
@@ -22,5 +22,5 @@ func countFreeBytes(status *syscall.Statfs_t, isRoot bool) int64 {
 	if isRoot && status.Bfree > metadataReserveBlocks {
 		blockCount = max(blockCount, status.Bfree-metadataReserveBlocks)
 	}
-	return int64(min(blockCount*uint64(status.Bsize), math.MaxInt64))
+	return int64(min(blockCount*getBlockBytes(status), math.MaxInt64))
 }
