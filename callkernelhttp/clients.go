@@ -22,7 +22,7 @@ const (
 	maxClientNameBytes = 255
 )
 
-// Options says who may use a handler. Exactly one field must be set.
+// Options says who may use a handler. Exactly one of its first four fields must be set.
 //
 // Every client may use all exposed methods and queries. Its idempotency keys and its calls belong to its name, which is stored
 // with each call: no other client can read, signal or cancel them. A name has 1 to 255 bytes, and is not "*".
@@ -38,6 +38,9 @@ type Options struct {
 	Authenticate func(*http.Request) (client string, err error)
 	// AllowAnonymous accepts every request as [DefaultClient], for a listener that only one trusted client can reach.
 	AllowAnonymous bool
+	// TrustedOrigins lists the other origins, such as "https://console.example.com", whose pages may use the handler with the
+	// cookies and certificates of their browser. With Clients or Tokens, a page of any origin may send its token.
+	TrustedOrigins []string
 }
 
 var errUnauthenticated = callkernel.NewError("unauthenticated", "the request has no valid credentials")

@@ -167,31 +167,32 @@ func (h *handler) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	writer.Header().Set("Content-Type", "application/x-ndjson")
 	hasWritten := false
 	for status, err := range h.node.WatchStatus(request.Context(), first.CallID) {
+		var described call
 		if err == nil {
-			err = h.writeStatusLine(writer, request, status)
+			described, err = h.describeCall(request.Context(), status)
 		}
-		if err != nil && hasWritten {
-			panic(http.ErrAbortHandler)
-		} else if err != nil {
+		if err != nil && !hasWritten {
 			return err
+		}
+		if err != nil || writeStatusLine(writer, described) != nil {
+			panic(http.ErrAbortHandler)
 		}
 		hasWritten = true
 	}
 	return nil
 }
 
-func (h *handler) writeStatusLine(writer http.ResponseWriter, request *http.Request, status callkernel.Status) error {
-	described, err := h.describeCall(request.Context(), status)
-	if err != nil {
-		return err
-	}
+// writeStatusLine accepts a writer that cannot flush, whose client gets the same lines later.
+func writeStatusLine(writer http.ResponseWriter, described call) error {
 	encoded, err := json.Marshal(described)
 	if err == nil {
 		err = writeLine(writer, encoded)
 	}
 	controller := http.NewResponseController(writer)
 	if err == nil {
-		err = controller.Flush()
+		if err = controller.Flush(); errors.Is(err, http.ErrNotSupported) {
+			err = nil
+		}
 	}
 	_ = controller.SetWriteDeadline(time.Time{}) // The next status can take any time. A wrapped writer may have no deadlines.
 	return err

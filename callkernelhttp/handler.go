@@ -24,6 +24,8 @@ type handler struct {
 // of other methods and other clients. A body is bounded by NodeConfig.MaxPayloadBytes.
 func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.Handler, error) {
 	authenticate, err := options.buildAuthenticator()
+	origins, originErr := options.buildOriginPolicy()
+	err = errors.Join(err, originErr)
 	h := &handler{
 		node: node, bodies: newBodyLimiter(int64(cmp.Or(node.Config().MaxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes))),
 		methods: map[string]*methodRoute{}, signals: map[string]*signalRoute{}, queries: map[string]*queryRoute{},
@@ -49,19 +51,25 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 			}
 		})
 	}
-	// A browser sends cookies and client certificates with the requests of other sites too.
-	protection := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("Cache-Control", "no-store")
+		switch isAllowed := origins.allowOrigin(writer.Header(), request); {
+		case isPreflight(request) && isAllowed:
+			acceptPreflight(writer, request)
+			return
+		case isPreflight(request):
+			writeError(writer, newOriginError(request))
+			return
+		}
 		client, err := authenticate(request)
 		if err != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeError(writer, errUnauthenticated)
 			return
 		}
-		if err := protection.Check(request); err != nil {
-			writeError(writer, base.Errorf(base.CodePermissionDenied, "%w", err))
+		if err := origins.checkRequest(request); err != nil {
+			writeError(writer, err)
 			return
 		}
 		if _, pattern := mux.Handler(request); pattern == "" {
