@@ -54,100 +54,100 @@ const (
 // Sentinels for errors.Is, which compares codes.
 var (
 	// ErrInvalidArgument means that an argument, option or configuration value is not valid.
-	ErrInvalidArgument = NewError(CodeInvalidArgument, "")
+	ErrInvalidArgument = newSentinel(CodeInvalidArgument)
 	// ErrPayloadTooLarge means that an encoded payload, progress text or metadata exceeds its limit.
-	ErrPayloadTooLarge = NewError(CodePayloadTooLarge, "")
+	ErrPayloadTooLarge = newSentinel(CodePayloadTooLarge)
 	// ErrInvalidPayload means that the codec could not encode or decode a payload.
-	ErrInvalidPayload = NewError(CodeInvalidPayload, "")
+	ErrInvalidPayload = newSentinel(CodeInvalidPayload)
 	// ErrUnknownService means that the directory has no instance of the service that may run the call.
-	ErrUnknownService = NewError(CodeUnknownService, "")
+	ErrUnknownService = newSentinel(CodeUnknownService)
 	// ErrUnknownMethod means that the callee has no handler for the method.
-	ErrUnknownMethod = NewError(CodeUnknownMethod, "")
+	ErrUnknownMethod = newSentinel(CodeUnknownMethod)
 	// ErrUnknownCall means that this instance never committed a call or cancel with that id.
-	ErrUnknownCall = NewError(CodeUnknownCall, "")
+	ErrUnknownCall = newSentinel(CodeUnknownCall)
 	// ErrExpired means that the call has finished and its retention has ended.
-	ErrExpired = NewError(CodeExpired, "")
+	ErrExpired = newSentinel(CodeExpired)
 	// ErrWrongShard means that the callee's directory gives the routing key to another instance, or that its
 	// previous owner has not released the shard.
-	ErrWrongShard = NewError(CodeWrongShard, "")
+	ErrWrongShard = newSentinel(CodeWrongShard)
 	// ErrPermissionDenied means that the method does not allow the caller's service.
-	ErrPermissionDenied = NewError(CodePermissionDenied, "")
+	ErrPermissionDenied = newSentinel(CodePermissionDenied)
 	// ErrDraining means that the callee is draining or shutting down, so the call waits for another instance.
-	ErrDraining = NewError(CodeDraining, "")
+	ErrDraining = newSentinel(CodeDraining)
 	// ErrBacklogFull means that Config.MaxBacklogCalls calls already wait for the service.
-	ErrBacklogFull = NewError(CodeBacklogFull, "")
+	ErrBacklogFull = newSentinel(CodeBacklogFull)
 	// ErrIdempotencyConflict means that the idempotency key was used with another request.
-	ErrIdempotencyConflict = NewError(CodeIdempotencyConflict, "")
+	ErrIdempotencyConflict = newSentinel(CodeIdempotencyConflict)
 	// ErrCallFinished means that a signal was not sent, because its call has a final state.
-	ErrCallFinished = NewError(CodeCallFinished, "")
+	ErrCallFinished = newSentinel(CodeCallFinished)
 	// ErrTooManySignals means that the call has already been sent 10,000 signals.
-	ErrTooManySignals = NewError(CodeTooManySignals, "")
+	ErrTooManySignals = newSentinel(CodeTooManySignals)
 	// ErrDeadlock means that a call failed to end a cycle of waits for ordering keys.
-	ErrDeadlock = NewError(CodeDeadlock, "")
+	ErrDeadlock = newSentinel(CodeDeadlock)
 	// ErrRedriveRefused means that the handler of a re-drive was not started, because it might have repeated an effect.
-	ErrRedriveRefused = NewError(CodeRedriveRefused, "")
+	ErrRedriveRefused = newSentinel(CodeRedriveRefused)
 	// ErrCancelled means that a cancel stopped the call.
-	ErrCancelled = NewError(CodeCancelled, "")
+	ErrCancelled = newSentinel(CodeCancelled)
 	// ErrDeadlineExceeded means that the deadline stopped the call. It also matches ErrCancelled.
-	ErrDeadlineExceeded = NewError(CodeDeadlineExceeded, "")
+	ErrDeadlineExceeded = newSentinel(CodeDeadlineExceeded)
 	// ErrInDoubt means that the call's outcome was lost with a disk, and it may have taken effect.
-	ErrInDoubt = NewError(CodeInDoubt, "")
+	ErrInDoubt = newSentinel(CodeInDoubt)
 	// ErrResolved means that an operator resolved a call that was in doubt as failed.
-	ErrResolved = NewError(CodeResolved, "")
+	ErrResolved = newSentinel(CodeResolved)
 	// ErrHandlerFailed means that a handler or hook returned an error without a code, or passed on
 	// one that would misstate the outcome of its own call, such as a child's ErrCancelled.
-	ErrHandlerFailed = NewError(CodeHandlerFailed, "")
+	ErrHandlerFailed = newSentinel(CodeHandlerFailed)
 	// ErrPanic means that a handler, hook or transaction function panicked.
-	ErrPanic = NewError(CodePanic, "")
+	ErrPanic = newSentinel(CodePanic)
 	// ErrProcessCrashed means that the handler or hook repeatedly ended its process.
-	ErrProcessCrashed = NewError(CodeProcessCrashed, "")
+	ErrProcessCrashed = newSentinel(CodeProcessCrashed)
 	// ErrAttemptTimeout means that an attempt exceeded the method's attempt timeout.
-	ErrAttemptTimeout = NewError(CodeAttemptTimeout, "")
+	ErrAttemptTimeout = newSentinel(CodeAttemptTimeout)
 	// ErrAttemptEnded means that the attempt is no longer current, and a later one continues the run.
-	ErrAttemptEnded = NewError(CodeAttemptEnded, "")
+	ErrAttemptEnded = newSentinel(CodeAttemptEnded)
 	// ErrSuspended means that an open run does not fit the deployed code. It continues once code that fits runs.
-	ErrSuspended = NewError(CodeSuspended, "")
+	ErrSuspended = newSentinel(CodeSuspended)
 	// ErrInTransaction means that a method that waits for the writer was called inside a transaction function.
-	ErrInTransaction = NewError(CodeInTransaction, "")
+	ErrInTransaction = newSentinel(CodeInTransaction)
 	// ErrTransactionAborted means that a statement made SQLite roll back, as INSERT OR ROLLBACK does,
 	// or that another program held the database's write lock for 2 seconds.
-	ErrTransactionAborted = NewError(CodeTransactionAborted, "")
+	ErrTransactionAborted = newSentinel(CodeTransactionAborted)
 	// ErrTransactionTooLarge means that one transaction function added more than 100,000 calls, signals and timers, or
 	// more than 256 MiB of payloads, or changed more than 256 MiB of the database outside [Kernel.Migrate].
-	ErrTransactionTooLarge = NewError(CodeTransactionTooLarge, "")
+	ErrTransactionTooLarge = newSentinel(CodeTransactionTooLarge)
 	// ErrNotReady is the result of [Node.CheckReady] while the next node of the service must not stop.
-	ErrNotReady = NewError(CodeNotReady, "")
+	ErrNotReady = newSentinel(CodeNotReady)
 	// ErrUnresponsive means that the writer is blocked, usually by a transaction function that does not return.
-	ErrUnresponsive = NewError(CodeUnresponsive, "")
+	ErrUnresponsive = newSentinel(CodeUnresponsive)
 	// ErrStatementDenied means that the operation is not allowed on this Tx.
-	ErrStatementDenied = NewError(CodeStatementDenied, "")
+	ErrStatementDenied = newSentinel(CodeStatementDenied)
 	// ErrDatabaseLocked means that another kernel has the database open.
-	ErrDatabaseLocked = NewError(CodeDatabaseLocked, "")
+	ErrDatabaseLocked = newSentinel(CodeDatabaseLocked)
 	// ErrWrongDatabase means that the database belongs to another instance.
-	ErrWrongDatabase = NewError(CodeWrongDatabase, "")
+	ErrWrongDatabase = newSentinel(CodeWrongDatabase)
 	// ErrUnsupportedVersion means that a newer release wrote the database, or a peer has no common wire version.
-	ErrUnsupportedVersion = NewError(CodeUnsupportedVersion, "")
+	ErrUnsupportedVersion = newSentinel(CodeUnsupportedVersion)
 	// ErrDiskFull means that the transaction was not committed for lack of space. Work resumes when space returns.
-	ErrDiskFull = NewError(CodeDiskFull, "")
+	ErrDiskFull = newSentinel(CodeDiskFull)
 	// ErrSyncFailed means that a commit may or may not be on disk. The kernel has stopped, unless the error is also [ErrCommitUnknown].
-	ErrSyncFailed = NewError(CodeSyncFailed, "")
+	ErrSyncFailed = newSentinel(CodeSyncFailed)
 	// ErrStorageFailed means that reading or writing the database failed, and the kernel has stopped.
-	ErrStorageFailed = NewError(CodeStorageFailed, "")
+	ErrStorageFailed = newSentinel(CodeStorageFailed)
 	// ErrCorrupt means that the database is damaged. A single copy stops if its writer has met the damage, and a replica is replaced.
-	ErrCorrupt = NewError(CodeCorrupt, "")
+	ErrCorrupt = newSentinel(CodeCorrupt)
 	// ErrFenced means that the database has lost commits, or is a copy that peers have not confirmed yet.
-	ErrFenced = NewError(CodeFenced, "")
+	ErrFenced = newSentinel(CodeFenced)
 	// ErrStopped means that the kernel has stopped.
-	ErrStopped = NewError(CodeStopped, "")
+	ErrStopped = newSentinel(CodeStopped)
 	// ErrMoved means that the kernel has stopped because another node runs its instance. The operation committed nothing.
-	ErrMoved = NewError(CodeMoved, "")
+	ErrMoved = newSentinel(CodeMoved)
 	// ErrCommitUnknown means that the context ended or the kernel stopped while a commit had no majority of the
 	// replicas or was blocked, so it may or may not take effect. It also matches ErrSyncFailed.
 	// A request of a Node also ends with it if the instance of its call leaves the directory meanwhile.
-	ErrCommitUnknown = NewError(CodeCommitUnknown, "")
+	ErrCommitUnknown = newSentinel(CodeCommitUnknown)
 	// ErrReplicasNeeded means that a node has shut down with replicas that the other nodes cannot do without. Nothing is lost
 	// as long as it starts again with its data directory.
-	ErrReplicasNeeded = NewError(CodeReplicasNeeded, "")
+	ErrReplicasNeeded = newSentinel(CodeReplicasNeeded)
 	// ErrUnaccounted means that a recovery has ended, but that its report may lack lost effects; see [UnaccountedPeriod].
-	ErrUnaccounted = NewError(CodeUnaccounted, "")
+	ErrUnaccounted = newSentinel(CodeUnaccounted)
 )

@@ -15,7 +15,7 @@ type Code = base.Code
 //	Message string
 //
 // The type that implements error, and that errors.As finds, is *Error. errors.Is reports two of them
-// with the same Code as equal.
+// with the same Code as equal, with the exception that [NewError] describes.
 type Error = base.Error
 
 // ErrEffectKept completes a hook of [Method.OnCompensate] or [Method.OnAbort] that undoes nothing, as if the method had no such hook.
@@ -24,18 +24,34 @@ var ErrEffectKept = protocol.ErrEffectKept
 
 // NewError returns an error with a code. Declare it where caller and callee both see it, and the
 // caller can test for it with errors.Is.
-func NewError(code Code, message string) error { return &Error{Code: code, Message: message} }
+//
+// The code may be one that the kernel uses too. The error then still reaches the caller as it is. It never matches a sentinel that
+// states the outcome of a call, such as [ErrCancelled] or [ErrExpired].
+func NewError(code Code, message string) error {
+	if isKernelCode[code] {
+		return base.NewApplicationError(code, message)
+	}
+	return &Error{Code: code, Message: message}
+}
+
+// isKernelCode is complete once the package is initialized.
+var isKernelCode = map[Code]bool{base.CodeMalformedFrame: true}
+
+func newSentinel(code Code) error {
+	isKernelCode[code] = true
+	return &Error{Code: code}
+}
 
 // Permanent marks a handler's error so that the call fails without a retry. It keeps nil.
 func Permanent(err error) error { return base.MarkPermanent(err) }
 
 // GetCode returns the code of the first [Error] in err's chain, or "" if there is none.
-func GetCode(err error) Code { return base.GetCode(err) }
+func GetCode(err error) Code { return base.RestoreError(base.GetCode(err), "").Code }
 
 // copyError keeps the application from modifying a record's error, and converts nil to a nil error.
 func copyError(stored *Error) error {
 	if stored == nil {
 		return nil
 	}
-	return NewError(stored.Code, stored.Message)
+	return base.RestoreError(stored.Code, stored.Message)
 }

@@ -100,7 +100,7 @@ var statusCodes = map[base.Code]int{
 	base.CodeAttemptTimeout:          http.StatusGatewayTimeout,
 }
 
-// unavailableCodes say that the same request may succeed later or at another node.
+// unavailableCodes, if the kernel returns them, say that the same request may succeed later or at another node.
 var unavailableCodes = []base.Code{
 	"", base.CodeUnknownService, base.CodeCommitUnknown, base.CodeMoved, base.CodeStopped, base.CodeDiskFull, base.CodeFenced, base.CodeDraining,
 	base.CodeStorageFailed, base.CodeSyncFailed, base.CodeCorrupt, base.CodeTransactionAborted, base.CodeUnsupportedVersion,
@@ -121,7 +121,7 @@ func writeError(writer http.ResponseWriter, err error) {
 	shown, statusCode := convertError(err), cmp.Or(statusCodes[code], http.StatusUnprocessableEntity)
 	readErr, hasCall := errors.AsType[callReadError](err)
 	// After a mismatch, a node of another release can decode the response.
-	if hasCall && code != base.CodeExpired || base.IsMismatch(err) || slices.Contains(unavailableCodes, code) {
+	if hasCall && code != base.CodeExpired || base.IsMismatch(err) || slices.Contains(unavailableCodes, code) && !base.IsApplicationError(err) {
 		// The cause can name paths and addresses of the deployment.
 		shown, statusCode = &base.Error{Code: codeUnavailable, Message: "repeat the request, with the same Idempotency-Key"}, http.StatusServiceUnavailable
 		if base.IsMismatch(err) {

@@ -75,3 +75,24 @@ func TestOversizedQueryResponseDoesNotBlameTheRequest(t *testing.T) {
 	}, callkernelhttp.ExposeQuery(export, getTruck))
 	assert.Contains(t, d.sendRequest(http.StatusInternalServerError, "POST", "/queries/booking.export", "", `{"truck": "t1"}`), "handler_failed")
 }
+
+func TestApplicationCodeThatTheKernelHasTooReachesClient(t *testing.T) {
+	t.Parallel()
+	fail := func(_ context.Context, _ *callkernel.Tx, request order) (int, error) {
+		return 0, callkernel.Permanent(callkernel.NewError(callkernel.Code(request.Note), "own text"))
+	}
+	d := serveSingleNode(t, func(_ context.Context, k *callkernel.Kernel) error {
+		book.HandleTx(k, fail)
+		countRows.Handle(k, fail)
+		return nil
+	}, routes...)
+	statusCodes := map[string]int{"invalid_argument": http.StatusBadRequest, "payload_too_large": http.StatusRequestEntityTooLarge}
+	for _, code := range []string{"not_ready", "draining", "corrupt", "moved", "stopped", "expired", "wrong_shard", "malformed_frame", "idempotency_conflict"} {
+		statusCodes[code] = http.StatusUnprocessableEntity
+	}
+	for code, statusCode := range statusCodes {
+		body, expected := fmt.Sprintf(`{"truck": "t1", "note": %q}`, code), fmt.Sprintf(`"error":{"code":%q,"message":"own text"}`, code)
+		assert.Contains(t, d.sendRequest(statusCode, "POST", "/queries/booking.count?timeout=1m", "", body), expected)
+		assert.Contains(t, d.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", code, body), expected)
+	}
+}

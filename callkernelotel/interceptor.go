@@ -2,7 +2,7 @@
 //
 // The trace context of [callkernel.Method.Call] is stored in the call's metadata, in the same
 // transaction. Each execution of a handler or hook is a span below it, also after a restart of
-// either side, and the calls that it makes continue the trace.
+// either side, and the calls that it makes continue the trace. So does the handler of a query.
 package callkernelotel
 
 import (
@@ -64,17 +64,21 @@ func (i *interceptor) InterceptCall(ctx context.Context, _ string, setMetadata f
 
 func (i *interceptor) InterceptExecution(ctx context.Context, info callkernel.CallInfo) (context.Context, func(error)) {
 	name, kind := info.Method+" "+info.Function, trace.SpanKindInternal
+	attributes := []attribute.KeyValue{
+		attribute.String("callkernel.method", info.Method),
+		attribute.String("callkernel.function", info.Function),
+		attribute.String("callkernel.caller", info.Caller),
+	}
+	if info.Function == "Query" {
+		name, kind = info.Method, trace.SpanKindServer
+	} else {
+		attributes = append(attributes, attribute.Stringer("callkernel.call_id", info.CallID), attribute.Int("callkernel.attempt", info.Attempt))
+	}
 	if strings.HasPrefix(info.Function, "Handle") {
 		name, kind = info.Method, trace.SpanKindConsumer
 	}
 	ctx = i.propagator.Extract(ctx, propagation.MapCarrier(info.Metadata))
-	ctx, span := i.tracer.Start(ctx, name, trace.WithSpanKind(kind), trace.WithAttributes(
-		attribute.Stringer("callkernel.call_id", info.CallID),
-		attribute.String("callkernel.method", info.Method),
-		attribute.String("callkernel.function", info.Function),
-		attribute.String("callkernel.caller", info.Caller),
-		attribute.Int("callkernel.attempt", info.Attempt),
-	))
+	ctx, span := i.tracer.Start(ctx, name, trace.WithSpanKind(kind), trace.WithAttributes(attributes...))
 	return ctx, func(err error) {
 		switch {
 		case errors.Is(err, callkernel.ErrStopped), errors.Is(err, callkernel.ErrAttemptEnded):

@@ -10,6 +10,7 @@ import (
 	"go.opentelemetry.io/otel/codes"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/sdk/trace/tracetest"
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/callkernelotel"
@@ -79,4 +80,33 @@ func TestTraceSurvivesRestartAndReachesChildren(t *testing.T) {
 	assert.ElementsMatch(t, []string{
 		"request > booking.book", "request > booking.book", "booking.book > payments.charge", "request > booking.book OnResult",
 	}, edges)
+}
+
+func TestQueryContinuesTrace(t *testing.T) {
+	recorder := tracetest.NewSpanRecorder()
+	provider := sdktrace.NewTracerProvider(sdktrace.WithSpanProcessor(recorder))
+	cluster := kerneltest.NewCluster(t, "web-1", "booking-1")
+	for _, node := range cluster.Nodes {
+		node.Config.Interceptor = callkernelotel.NewInterceptor(callkernelotel.Options{TracerProvider: provider})
+	}
+	getSpanID := callkernel.NewQuery[string, string]("booking", "get")
+	cluster.Nodes[1].Register = func(k *callkernel.Kernel) {
+		getSpanID.Handle(k, func(ctx context.Context, _ *callkernel.Tx, _ string) (string, error) {
+			return trace.SpanContextFromContext(ctx).SpanID().String(), nil
+		})
+	}
+	cluster.Start()
+
+	ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
+	defer cancel()
+	ctx, root := provider.Tracer("test").Start(ctx, "request")
+	spanID, err := getSpanID.Run(ctx, cluster.Nodes[0].Kernel, "key", "")
+	require.NoError(t, err)
+	require.NotEmpty(t, recorder.Ended())
+	span := recorder.Ended()[len(recorder.Ended())-1]
+	assert.Equal(t, spanID, span.SpanContext().SpanID().String())
+	assert.Equal(t, root.SpanContext().SpanID(), span.Parent().SpanID())
+	assert.Equal(t, "booking.get", span.Name())
+	assert.Equal(t, trace.SpanKindServer, span.SpanKind())
+	assert.Contains(t, span.Attributes(), attribute.String("callkernel.caller", "web"))
 }

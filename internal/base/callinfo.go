@@ -7,9 +7,9 @@ type CallInfo struct {
 	CallID CallID
 	// Method is "SERVICE.NAME", or "timer:NAME".
 	Method string
-	// Function names the registration: HandleTx, Handle, OnResult, OnCompensate, OnAbort or OnFire.
+	// Function names the registration: HandleTx, Handle, OnResult, OnCompensate, OnAbort, OnFire or Query.
 	Function string
-	// Caller is the instance that made the call.
+	// Caller is the instance that made the call, or the service that sent the query.
 	Caller string
 	// Attempt counts the executions of the handler, from 1.
 	Attempt int

@@ -79,22 +79,30 @@ func (e *Error) Error() string {
 	return string(e.Code) + ": " + e.Message
 }
 
-// Is reports whether target is an Error with the same code. A deadline is a kind of cancel, so
+// Is reports whether target is an Error with the same stored code. A deadline is a kind of cancel, so
 // CodeDeadlineExceeded also matches CodeCancelled. CodeCommitUnknown also matches CodeSyncFailed, which
 // was the only unknown outcome before replication.
 func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
-	return ok && (other.Code == e.Code || other.Code == CodeCancelled && e.Code == CodeDeadlineExceeded ||
-		other.Code == CodeSyncFailed && e.Code == CodeCommitUnknown)
+	if !ok {
+		return false
+	}
+	code, targetCode := e.getStoredCode(), other.getStoredCode()
+	return targetCode == code || targetCode == CodeCancelled && code == CodeDeadlineExceeded || targetCode == CodeSyncFailed && code == CodeCommitUnknown
 }
 
 // Unwrap returns the local cause, which does not cross the wire.
-func (e *Error) Unwrap() error { return e.cause }
+func (e *Error) Unwrap() error {
+	if e.isMarked() {
+		return nil
+	}
+	return e.cause
+}
 
-// GetCode returns the code of the first Error in err's chain, or "" if there is none.
+// GetCode returns the stored code of the first Error in err's chain, or "" if there is none.
 func GetCode(err error) Code {
 	if coded, ok := errors.AsType[*Error](err); ok {
-		return coded.Code
+		return coded.getStoredCode()
 	}
 	return ""
 }

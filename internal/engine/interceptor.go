@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"runtime/debug"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
@@ -13,21 +14,39 @@ type Interceptor interface {
 	InterceptExecution(ctx context.Context, info base.CallInfo) (context.Context, func(error))
 }
 
-// interceptExecution returns the context of an execution, and the function that takes its error.
-// An interceptor only observes, so its panic is logged and the execution continues.
-func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (executionCtx context.Context, endExecution func(error)) {
+func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (context.Context, func(error)) {
+	if e.options.Interceptor == nil { // buildInfo allocates.
+		return ctx, func(error) {}
+	}
+	return InterceptExecution(ctx, e.options.Interceptor, job.buildInfo(), e.postWarning)
+}
+
+func (e *Engine) postWarning(message string, args ...any) {
+	e.post(notice(func() { e.machine.Warn(message, args...) }))
+}
+
+// InterceptExecution returns the context of an execution, and the function that takes its error. interceptor may be nil.
+// It only observes, so its panic is logged and the execution continues.
+func InterceptExecution(
+	ctx context.Context, interceptor Interceptor, info base.CallInfo, warn func(message string, args ...any),
+) (executionCtx context.Context, endExecution func(error)) {
 	executionCtx, endExecution = ctx, func(error) {}
-	if e.options.Interceptor == nil {
+	if interceptor == nil {
 		return executionCtx, endExecution
 	}
-	defer e.recoverPanic(new(error))
-	intercepted, report := e.options.Interceptor.InterceptExecution(ctx, job.buildInfo())
+	logPanic := func() {
+		if value := recover(); value != nil {
+			warn("application function panicked", "error", describePanic(value), "stack", removeArguments(string(debug.Stack())))
+		}
+	}
+	defer logPanic()
+	intercepted, report := interceptor.InterceptExecution(ctx, info)
 	if intercepted != nil {
 		executionCtx = intercepted
 	}
 	if report != nil {
 		endExecution = func(err error) {
-			defer e.recoverPanic(new(error))
+			defer logPanic()
 			report(err)
 		}
 	}
@@ -37,9 +56,7 @@ func (e *Engine) interceptExecution(ctx context.Context, job *jobContext) (execu
 // interceptCall adds the interceptor's metadata to request. An entry that exceeds the limit is dropped: its
 // size can come from a client, as that of a baggage header does, and an observer must not fail the call.
 func (e *Engine) interceptCall(ctx context.Context, request *protocol.CallRequest) {
-	InterceptCall(ctx, e.options.Interceptor, request, func(message string, args ...any) {
-		e.post(notice(func() { e.machine.Warn(message, args...) }))
-	})
+	InterceptCall(ctx, e.options.Interceptor, request, e.postWarning)
 }
 
 // InterceptCall lets interceptor, which may be nil, add metadata to request.

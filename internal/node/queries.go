@@ -125,6 +125,7 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 	}
 	message := request{kind: kindQuery, call: protocol.CallRequest{Method: name, RoutingKey: routingKey, Payload: payload}}
 	message.call.Deadline = protocol.NewRelativeTime(timeout)
+	engine.InterceptCall(ctx, n.options.Interceptor, &message.call, n.logger.Warn)
 	if engine.IsInsideFunction(ctx) {
 		message.queryDepth = uint8(min(database.GetQueryDepth(ctx)+1, maxQueryDepth))
 	}
@@ -137,7 +138,7 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 		answer := n.forwardQuery(ctx, message)
 		if base.GetCode(answer.err) != base.CodeMoved {
 			if answer.err == nil || ctx.Err() == nil {
-				return answer.call.Response.Data, markOwnerRefusal(answer.err)
+				return answer.call.Response.Data, answer.getQueryError()
 			}
 			break
 		}
@@ -157,12 +158,22 @@ type OwnerRefusalError struct{ error }
 
 func (e OwnerRefusalError) Unwrap() error { return e.error }
 
-func markOwnerRefusal(err error) error {
-	if code := base.GetCode(err); code == base.CodeUnknownMethod || code == base.CodeInvalidPayload || code == base.CodePayloadTooLarge {
-		return OwnerRefusalError{err}
+// getQueryError returns the error of the answer to a kindQuery as the application gets it.
+func (r *response) getQueryError() error {
+	switch coded, isCoded := errors.AsType[*base.Error](r.err); {
+	case !isCoded:
+	case r.isApplicationError:
+		return base.NewApplicationError(base.RestoreError(coded.Code, "").Code, coded.Message)
+	case coded.Code == base.CodeUnknownMethod || coded.Code == base.CodeInvalidPayload || coded.Code == base.CodePayloadTooLarge:
+		return OwnerRefusalError{r.err}
 	}
-	return err
+	return r.err
 }
+
+// applicationError is the form in which an error of a handler is sent, if base.IsApplicationError held for it.
+type applicationError struct{ error }
+
+func (e applicationError) Unwrap() error { return e.error }
 
 func (n *Node) findKeyOwner(service, routingKey string) (string, error) {
 	snapshot := n.options.GetDirectory()
@@ -200,7 +211,9 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 	if message.queryDepth > 0 {
 		ctx = database.WithQueryDepth(ctx, min(int(message.queryDepth), maxQueryDepth))
 	}
-	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload)
+	info := base.CallInfo{Method: name.String(), Function: "Query", Caller: callerService, Metadata: message.call.Metadata}
+	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload, info)
+	_, answer.isApplicationError = errors.AsType[applicationError](answer.err)
 	if refusal, isRefusal := errors.AsType[shardRefusalError](answer.err); isRefusal {
 		answer.instance = refusal.holder
 	}
@@ -223,7 +236,7 @@ func (k *Kernel) waitUntilActive(ctx context.Context) error {
 	return err
 }
 
-func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int, payload []byte) (encoded []byte, err error) {
+func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int, payload []byte, info base.CallInfo) (encoded []byte, err error) {
 	limit := int64(query.policy.ConcurrencyLimit)
 	if limit <= 0 {
 		limit = defaultQueryLimit
@@ -245,7 +258,8 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 	hasRun := false
 	var handlerErr error
 	admission := query.admissions[database.GetQueryDepth(ctx)]
-	err = k.runAdmittedView(ctx, admission, func(ctx context.Context, tx *engine.Tx) error {
+	executionCtx, endExecution := engine.InterceptExecution(ctx, k.Node.options.Interceptor, info, k.Node.logger.Warn)
+	err = k.runAdmittedView(executionCtx, admission, func(ctx context.Context, tx *engine.Tx) error {
 		if err := k.checkShardIsOwned(tx, shard); err != nil {
 			return err
 		}
@@ -258,6 +272,7 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 		}
 		return handlerErr
 	})
+	endExecution(err)
 	if !hasRun && base.GetCode(err) == base.CodeWrongShard {
 		err = k.refuseShard(ctx, shard, err)
 	}
@@ -273,6 +288,8 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 		return nil, base.Errorf(base.CodeMoved, "%w", err)
 	case base.GetCode(err) == base.CodeMoved && base.GetCode(handlerErr) != base.CodeMoved:
 		return nil, err // View has found the replica damaged, and k.Err is nil until the writer has stopped.
+	case base.IsApplicationError(err):
+		return nil, applicationError{protocol.ConvertHandlerError(err)}
 	}
 	return nil, protocol.ConvertHandlerError(err)
 }

@@ -73,6 +73,8 @@ type response struct {
 	instance string
 	// lacksKey says that the instance has neither the idempotency key of a kindSubmit nor its shard.
 	lacksKey bool
+	// isApplicationError says that the handler of a kindQuery has returned err, for which base.IsApplicationError held.
+	isApplicationError bool
 	// wasResent says that the request was sent more than once, so that this may not be its only execution. It is not encoded.
 	wasResent bool
 }
@@ -232,6 +234,8 @@ type responseSuffix struct {
 	resultHooks          resultHooks
 	instance             string
 	lacksKey             bool
+	// A node of wire version 5 omits the remaining field.
+	isApplicationError bool
 }
 
 func (s *responseSuffix) codeFields(c *binenc.Coder) {
@@ -252,6 +256,9 @@ func (s *responseSuffix) codeFields(c *binenc.Coder) {
 		binenc.String(c, &s.instance)
 		c.Bool(&s.lacksKey)
 	}
+	if !c.IsDecoding() || len(c.Buffer()) > 0 {
+		c.Bool(&s.isApplicationError)
+	}
 }
 
 func (r *response) encode(id uint64) []byte {
@@ -262,7 +269,7 @@ func (r *response) encode(id uint64) []byte {
 	sent, encoder, suffix := *r, binenc.NewEncoder(nil), responseSuffix{client: r.call.GetClient()}
 	suffix.redrives, suffix.redrivenAs, suffix.clock, suffix.resultHooks = r.call.GetOptions().Redrives, r.call.RedrivenAs, r.clock, r.resultHooks
 	sent.call.Response.Data, suffix.responseHeader, _ = envelope.Split(r.call.Response.Data, base.PayloadBytesCeiling)
-	suffix.instance, suffix.lacksKey = r.instance, r.lacksKey
+	suffix.instance, suffix.lacksKey, suffix.isApplicationError = r.instance, r.lacksKey, r.isApplicationError
 	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
 		suffix.firstPayload, suffix.firstFieldHashes = conflict.FirstPayload, conflict.FirstFieldHashes
@@ -281,9 +288,9 @@ func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	answer.call.Response.Data = envelope.Join(answer.call.Response.Data, suffix.responseHeader)
 	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}, Redrives: suffix.redrives}
 	answer.call.RedrivenAs, answer.clock, answer.resultHooks = suffix.redrivenAs, suffix.clock, suffix.resultHooks
-	answer.instance, answer.lacksKey = suffix.instance, suffix.lacksKey
+	answer.instance, answer.lacksKey, answer.isApplicationError = suffix.instance, suffix.lacksKey, suffix.isApplicationError
 	if failure != nil {
-		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict {
+		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict && !suffix.isApplicationError {
 			answer.err = protocol.NewKeyConflict(failure.Message, suffix.firstPayload, suffix.firstFieldHashes)
 		}
 	}
