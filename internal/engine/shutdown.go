@@ -43,6 +43,10 @@ type shutdownState struct {
 	isImmediate bool
 	// handOverCause is set by HandOver.
 	handOverCause error
+	// graceEnd is 0 until FinishAttempts or Shutdown begins the grace period, which they share.
+	graceEnd time.Duration
+	// noteAttemptsFinished is the argument of FinishAttempts, until it has been called.
+	noteAttemptsFinished func()
 }
 
 // Done returns a channel that is closed once the engine has stopped.
@@ -96,9 +100,43 @@ func (e *Engine) waitForClose(sampled *Tx) error {
 func (e *Engine) beginShutdown(machine *protocol.Machine) error {
 	machine.BeginShutdown()
 	if e.shutdown.deadline == 0 {
-		e.shutdown.deadline = e.scheduler.Now().Monotonic + min(e.options.Limits.ShutdownGracePeriod, maxGracePeriod)
+		e.beginGracePeriod()
+		e.shutdown.deadline = e.shutdown.graceEnd
 	}
 	return nil
+}
+
+func (e *Engine) beginGracePeriod() {
+	if e.shutdown.graceEnd == 0 {
+		e.shutdown.graceEnd = e.scheduler.Now().Monotonic + min(e.options.Limits.ShutdownGracePeriod, maxGracePeriod)
+	}
+}
+
+// FinishAttempts precedes HandOver in a planned move, and does not block. The engine starts no further attempt, and calls noteFinished on
+// the writer once each attempt has returned or is parked, or after Limits.ShutdownGracePeriod.
+func (e *Engine) FinishAttempts(noteFinished func()) {
+	e.post(notice(func() {
+		e.machine.StopStartingAttempts()
+		e.beginGracePeriod()
+		e.shutdown.noteAttemptsFinished = noteFinished
+	}))
+}
+
+func (e *Engine) hasRunningAttempt() bool {
+	for attempt := range e.attempts {
+		if !attempt.IsParked() {
+			return true
+		}
+	}
+	return false
+}
+
+// getWakeTime returns the end of the current wait, or 0.
+func (s *shutdownState) getWakeTime() time.Duration {
+	if s.noteAttemptsFinished != nil {
+		return s.graceEnd
+	}
+	return s.deadline
 }
 
 // advanceShutdown runs after each step.
@@ -107,6 +145,10 @@ func (e *Engine) advanceShutdown() {
 	if state.handOverCause != nil {
 		e.finishHandOver()
 		return
+	}
+	if note := state.noteAttemptsFinished; note != nil && (e.scheduler.Now().Monotonic >= state.graceEnd || !e.hasRunningAttempt()) {
+		state.noteAttemptsFinished = nil
+		note()
 	}
 	if state.deadline == 0 {
 		return
@@ -160,7 +202,7 @@ func (e *Engine) tearDown() {
 	}
 }
 
-// logRunningAttempts names the calls whose handlers outlast the engine. A handover does not wait for them, so they are expected there.
+// logRunningAttempts names the calls whose handlers outlast the engine. A handover does not wait for cancelled ones, so they are expected there.
 func (e *Engine) logRunningAttempts(cause error) {
 	running, level := e.listAttempts(), slog.LevelWarn
 	if len(running) == 0 {

@@ -184,7 +184,10 @@ func (d departure) assessEvacuation(status replication.Status) (need replicaNeed
 
 // awaitsDemotion reports whether the group can be expected to give up this node's vote.
 func (d departure) awaitsDemotion(status replication.Status) bool {
-	switch leader, elapsed := d.running[status.Leader], d.getTime()-d.departureTime; {
+	moving := d.getInstance(status.Instance)
+	switch leader, elapsed := d.running[status.Leader], d.getTime()-max(d.departureTime, moving.graceEndTime); {
+	case moving.grace == graceRunning:
+		return true
 	case leader != nil && leader.report.RecordDigest == 0: // It is of an older release.
 		return false
 	case d.hasTooFewNodes() && (!d.isRemoved() || d.getService().DNS != "" && elapsed >= d.scaleTimeout(removalTimeout)):

@@ -52,7 +52,7 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 	defer n.update(func() { n.shutdownCount-- })
 	wasNeeded := n.waitForReplicas(ctx, true)
 	isAlone := func() bool { return n.replicas == nil || n.isPinned() || len(n.members.listAvailable()) == 0 }
-	n.waitAtMost(ctx, handOverTimeout, func() bool { return len(n.listRunningInstances()) == 0 || isAlone() })
+	n.waitForHandOvers(ctx, isAlone)
 	if err := n.stopEngines(ctx); err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func (n *Node) findStall(running *instance) (timeout time.Duration, cause error)
 	running.commitIndex, running.migration = n.statuses[running.name].CommitIndex, running.engine.SampleMigration()
 	switch err := running.engine.CheckHealth(); {
 	case running.isAborted:
-	case base.GetCode(err) == base.CodeUnresponsive && running.isStopping: // It blocks a handover.
+	case base.GetCode(err) == base.CodeUnresponsive && (running.isStopping || running.grace != graceNotBegun): // It blocks a handover.
 		return 0, err
 	case base.GetCode(err) == base.CodeUnresponsive:
 		return blockedTimeout, err
