@@ -53,7 +53,6 @@ func buildSnapshot(services []Service, listed []Instance) (*Snapshot, *fieldErro
 		listedEntries:  sortByName(listed),
 		listedServices: slices.Clone(services),
 		nodes:          make(map[string]Instance, len(listed)),
-		entries:        make(map[string]entry, len(listed)),
 		services:       map[string]service{},
 	}
 	snapshot.addNodes()
@@ -62,22 +61,29 @@ func buildSnapshot(services []Service, listed []Instance) (*Snapshot, *fieldErro
 		return nil, invalid
 	}
 	// The listed entries come first, so that an error has their index.
-	instances := slices.Concat(listed, derived)
-	isOnlyNode := func(instance Instance) bool {
-		return instance.Address != "" && snapshot.services[instance.Service].settings.Instances > 0
+	if invalid := snapshot.indexInstances(slices.Concat(listed, derived)); invalid != nil {
+		return nil, invalid
 	}
-	snapshot.instances = slices.DeleteFunc(sortByName(instances), isOnlyNode)
-	for index, instance := range snapshot.instances {
-		snapshot.names = append(snapshot.names, instance.Name)
-		snapshot.entries[instance.Name] = entry{instanceIndex: index}
+	return snapshot, nil
+}
+
+// indexInstances replaces the instances of s, and the members of its services. It skips the entries that are only nodes.
+func (s *Snapshot) indexInstances(instances []Instance) *fieldError {
+	isOnlyNode := func(instance Instance) bool {
+		return instance.Address != "" && s.services[instance.Service].settings.Instances > 0
+	}
+	s.instances, s.names, s.entries = slices.DeleteFunc(sortByName(instances), isOnlyNode), nil, make(map[string]entry, len(instances))
+	for index, instance := range s.instances {
+		s.names = append(s.names, instance.Name)
+		s.entries[instance.Name] = entry{instanceIndex: index}
 	}
 	for _, memberIndexes := range groupByService(instances) {
 		memberIndexes = slices.DeleteFunc(memberIndexes, func(index int) bool { return isOnlyNode(instances[index]) })
-		if invalid := snapshot.addMembers(instances, memberIndexes); invalid != nil {
-			return nil, invalid
+		if invalid := s.addMembers(instances, memberIndexes); invalid != nil {
+			return invalid
 		}
 	}
-	return snapshot, nil
+	return nil
 }
 
 func sortByName(instances []Instance) []Instance {
@@ -172,7 +178,7 @@ func isInvalidInHost(character rune) bool {
 func (s *Snapshot) addMembers(instances []Instance, memberIndexes []int) *fieldError {
 	serviceName := instances[memberIndexes[0]].Service
 	added := s.services[serviceName]
-	added.owners = new([base.ShardCount]int32)
+	added.instanceNames, added.owners = nil, new([base.ShardCount]int32)
 	var assigned ShardSet
 	for _, index := range memberIndexes {
 		instance := instances[index]
@@ -211,6 +217,6 @@ func (s *Snapshot) addOwner(instance Instance, owners *[base.ShardCount]int32, a
 		assigned.Add(shard)
 		owners[shard] = int32(instanceIndex)
 	}
-	s.entries[instance.Name] = entry{instanceIndex: instanceIndex, shardFingerprint: shards.GetFingerprint()}
+	s.entries[instance.Name] = entry{instanceIndex: instanceIndex, shards: shards, shardFingerprint: shards.GetFingerprint()}
 	return nil
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -33,10 +34,13 @@ func (s *Snapshot) LoadLocks(directoryPath string) Locks {
 	return locks
 }
 
-// WithLocks returns a copy of s that has locks, which must not change afterwards.
+// WithLocks returns the directory of s with locks, which must not change afterwards, instead of its earlier ones. A lock decides the
+// instances and shards of its service; see layout.go.
 func (s *Snapshot) WithLocks(locks Locks) *Snapshot {
-	next := *s
-	next.locks = locks
+	source := cmp.Or(s.source, s)
+	next := *source
+	next.source, next.locks = source, locks
+	next.applyLayouts()
 	return &next
 }
 

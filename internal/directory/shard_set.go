@@ -86,14 +86,3 @@ func (s *ShardSet) findGap() (gap string, ok bool) {
 	}
 	return formatShardRange(first, end-1), first < end
 }
-
-// GetShards returns the shards that the directory assigns to an instance.
-func (s *Snapshot) GetShards(instanceName string) (shards ShardSet) {
-	instance, _ := s.GetInstance(instanceName)
-	for shard := range base.ShardCount {
-		if owner, ok := s.GetOwner(instance.Service, shard); ok && owner == instanceName {
-			shards.Add(shard)
-		}
-	}
-	return shards
-}

@@ -33,11 +33,15 @@ type Snapshot struct {
 	names     []string
 	entries   map[string]entry
 	services  map[string]service
-	locks     Locks
+
+	// source is the snapshot to which WithLocks has applied locks, or nil.
+	source *Snapshot
+	locks  Locks
 }
 
 type entry struct {
 	instanceIndex    int
+	shards           ShardSet
 	shardFingerprint uint64
 }
 
@@ -49,6 +53,11 @@ type service struct {
 	instanceNames   []string
 	// owners holds an index into Snapshot.names for each shard. It is nil if no shard is assigned.
 	owners *[base.ShardCount]int32
+	// hasImpliedOwner says that only the lock assigns shards: all of them, to the instance that was once the only one.
+	hasImpliedOwner bool
+	// contradiction says how the directory contradicts the lock, apart from removedNames, which it lists although they are drained.
+	contradiction error
+	removedNames  []string
 }
 
 // GetInstance returns the instance called name. One that is derived from an instance count has no address.
@@ -122,3 +131,6 @@ func (s *Snapshot) GetOwner(service string, shard int) (name string, ok bool) {
 func (s *Snapshot) GetShardFingerprint(instanceName string) uint64 {
 	return s.entries[instanceName].shardFingerprint
 }
+
+// GetShards returns the shards that an instance owns.
+func (s *Snapshot) GetShards(instanceName string) ShardSet { return s.entries[instanceName].shards }
