@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/textfile"
 )
 
 // locatedCall is a call's record with the instance that holds it.
@@ -45,6 +46,9 @@ func readCallIDs(args []string, stdin io.Reader) (ids []base.CallID, _ error) {
 		input, err := io.ReadAll(stdin)
 		if err != nil {
 			return nil, err
+		}
+		if input, err = textfile.Decode(input); err != nil {
+			return nil, newExitError(exitUsage, "standard input: %w", err)
 		}
 		args = strings.Fields(string(input))
 	}

@@ -152,9 +152,25 @@ func captureCommand(tb testing.TB, args ...string) commandOutput {
 	return commandOutput{exitCode, stdout.String(), stderr.String()}
 }
 
+// addFlags prepends d.flags to args, except for the scalar flags that args overrides.
+func (d *deployment) addFlags(args []string) []string {
+	flags := slices.Clone(d.flags)
+	for _, name := range []string{"--timeout", "--directory", "--address", "--database", "--ca", "--cert"} {
+		isFlag := func(argument string) bool { return argument == name || strings.HasPrefix(argument, name+"=") }
+		switch index := slices.IndexFunc(flags, isFlag); {
+		case index < 0 || !slices.ContainsFunc(args, isFlag):
+		case flags[index] == name:
+			flags = slices.Delete(flags, index, index+2)
+		default:
+			flags = slices.Delete(flags, index, index+1)
+		}
+	}
+	return append(flags, args...)
+}
+
 func (d *deployment) runCLI(expectedExitCode int, args ...string) commandOutput {
 	d.tb.Helper()
-	output := captureCommand(d.tb, slices.Concat(d.flags, args)...)
+	output := captureCommand(d.tb, d.addFlags(args)...)
 	require.Equal(d.tb, expectedExitCode, output.exitCode, "%q printed:\n%s%s", args, output.stdout, output.stderr)
 	return output
 }
@@ -164,7 +180,7 @@ func (d *deployment) waitForOutput(expected string, args ...string) (stdout stri
 	d.tb.Helper()
 	defer func() { d.tb.Logf("%q printed:\n%s", args, stdout) }()
 	kerneltest.WaitUntil(d.tb, "the output contains "+expected, func() bool {
-		stdout = captureCommand(d.tb, slices.Concat(d.flags, args)...).stdout
+		stdout = captureCommand(d.tb, d.addFlags(args)...).stdout
 		return strings.Contains(stdout, expected)
 	})
 	return stdout

@@ -62,6 +62,26 @@ func rejectEmptyFlags(command *cobra.Command) (err error) {
 	return err
 }
 
+// rejectRepeatedFlags returns an error if args has two values for a scalar flag of its command, since pflag keeps only the last.
+// It leaves other errors to the execution of the command.
+func rejectRepeatedFlags(args []string) (command *cobra.Command, err error) {
+	if command, args, _ = newRootCommand(&cli{}).Find(args); !command.HasParent() { // Completion, help or an unknown command.
+		return command, nil
+	}
+	flags, values := command.Flags(), map[string]string{}
+	flags.AddFlagSet(command.InheritedFlags())
+	flags.SetOutput(io.Discard)
+	_ = flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
+		_, isList := flag.Value.(pflag.SliceValue)
+		if earlier, isRepeated := values[flag.Name]; isRepeated && !isList && earlier != value {
+			err = fmt.Errorf("--%s takes one value, but has %q and %q; remove one, or run the command once for each", flag.Name, earlier, value)
+		}
+		values[flag.Name] = value
+		return err
+	})
+	return command, err
+}
+
 // getKeyFile returns --key or its default.
 func (c *cli) getKeyFile() string {
 	return cmp.Or(c.keyFile, strings.TrimSuffix(c.certFile, filepath.Ext(c.certFile))+keyExtension)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/textfile"
 )
 
 type resolveFlags struct {
@@ -84,8 +84,10 @@ func (f *resolveFlags) readResponse() (response []byte, err error) {
 	if err != nil || f.state != base.StateDone || f.isRaw {
 		return response, err
 	}
-	response = bytes.TrimPrefix(response, []byte("\ufeff"))
-	if err := json.Unmarshal(response, new(json.RawMessage)); err != nil {
+	if response, err = textfile.Decode(response); err == nil {
+		err = json.Unmarshal(response, new(json.RawMessage))
+	}
+	if err != nil {
 		return nil, newExitError(exitUsage, "--state done needs JSON in --response or --response-file, or --raw for another codec: %w", err)
 	}
 	return response, nil
