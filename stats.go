@@ -127,6 +127,7 @@ type ReplicaStats = base.ReplicaStats
 //	Voter      bool
 //	Responding bool
 //	LagEntries uint64 // the commits that the replica lacks
+//	LagUnknown bool   // the replica has not answered since the leader's election, and LagEntries is 0
 type MemberStats = base.MemberStats
 
 // StorageStats describes an instance's database. Its fields are:

@@ -72,7 +72,9 @@ func (s metricSink) addNode(stats callkernel.NodeStats) {
 		s.addGauge(copiesMetric, float64(replica.Copies), replica.Instance)
 		s.addGauge(desiredCopiesMetric, float64(replica.DesiredCopies), replica.Instance)
 		for _, member := range replica.Members {
-			s.addGauge(lagMetric, float64(member.LagEntries), replica.Instance, member.Node)
+			if !member.LagUnknown {
+				s.addGauge(lagMetric, float64(member.LagEntries), replica.Instance, member.Node)
+			}
 			s.addFlag(respondingMetric, member.Responding, replica.Instance, member.Node)
 		}
 	}

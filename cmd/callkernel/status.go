@@ -106,10 +106,17 @@ func describeCopies(replica *adminapi.Replica) string {
 	}
 }
 
-// describeLag returns the number of commits that the last replica lacks.
+// describeLag returns the number of commits that the last replica lacks. That is a lower bound, or "?" instead of 0, if a lag is unknown.
 func describeLag(replica *adminapi.Replica) string {
 	if !replica.IsLeader() || len(replica.Members) < 2 {
 		return ""
 	}
-	return fmt.Sprint(slices.MaxFunc(replica.Members, func(a, b base.MemberStats) int { return cmp.Compare(a.LagEntries, b.LagEntries) }).LagEntries)
+	lag := slices.MaxFunc(replica.Members, func(a, b base.MemberStats) int { return cmp.Compare(a.LagEntries, b.LagEntries) }).LagEntries
+	switch {
+	case !slices.ContainsFunc(replica.Members, func(member base.MemberStats) bool { return member.LagUnknown }):
+		return fmt.Sprint(lag)
+	case lag > 0:
+		return fmt.Sprint(">=", lag)
+	}
+	return "?"
 }

@@ -183,7 +183,7 @@ type Member struct {
 	Node string `json:"node"`
 	// Role is leader, voter or learner, or is empty for a replica that the group does not list.
 	Role string `json:"role"`
-	// LagEntries is nil without a leader.
+	// LagEntries is nil unless a leader knows it.
 	LagEntries *uint64 `json:"lag_entries,omitzero"`
 	Problem    string  `json:"problem,omitzero"`
 	// HasAnswered says that the remaining fields are known.
@@ -207,7 +207,7 @@ func ListMembers(replicas []Replica) (members []Member) {
 		if member.Role = "learner"; listed.Voter {
 			member.Role = "voter"
 		}
-		if first.IsLeader() {
+		if first.IsLeader() && !listed.LagUnknown {
 			member.LagEntries = &listed.LagEntries
 		}
 		if first.IsLeader() && !listed.Responding {

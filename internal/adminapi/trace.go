@@ -207,8 +207,10 @@ func (t *Trace) diagnoseOutcome() (diagnosis string) {
 		return "finished, with its effect committed once"
 	case run != nil:
 		return fmt.Sprintf("its effect is missing: %s has lost the commit that finished it", run.Instance)
+	case t.isCalleeUnknown:
+		return "finished, according to its caller; " + t.Note
 	default:
-		return "finished, but no record of its effect was found: the callee was not reached, its retention has ended, or it has lost commits"
+		return fmt.Sprintf("finished, but no record of its effect was found: its retention at %s has ended, or that has lost commits", call.Peer)
 	}
 }
 

@@ -85,4 +85,6 @@ type MemberStats struct {
 	Responding bool   `json:"responding"`
 	// LagEntries counts the commits that the replica lacks.
 	LagEntries uint64 `json:"lag_entries"`
+	// LagUnknown says that the replica has not answered since the leader's election. LagEntries is then 0.
+	LagUnknown bool `json:"lag_unknown,omitzero"`
 }

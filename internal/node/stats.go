@@ -37,8 +37,9 @@ func (n *Node) GetStats() base.NodeStats {
 		}
 		replica.PreviousLeader, replica.IsFailover = known.predecessor.node, known.predecessor.isServing
 		for _, member := range status.Members {
-			replica.Members = append(replica.Members,
-				base.MemberStats{Node: member.Node, Voter: member.IsVoter, Responding: member.IsResponding, LagEntries: member.LagEntries})
+			replica.Members = append(replica.Members, base.MemberStats{
+				Node: member.Node, Voter: member.IsVoter, Responding: member.IsResponding, LagEntries: member.LagEntries, LagUnknown: member.IsLagUnknown,
+			})
 		}
 		stats.Replicas = append(stats.Replicas, replica)
 	}

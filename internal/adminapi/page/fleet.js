@@ -5,7 +5,7 @@ import { formatRelativeTime, formatTime } from "./format.js";
 import { RateHistory } from "./plots.js";
 import {
   createCopies, createCount, createCounters, createSchedulesCard, createStateBadge, createStatusSource, describeProblems, describeSilence,
-  getFigures, getLag, hasAnswered, lacksCopies, memberColumns,
+  createMaxLag, getFigures, hasAnswered, lacksCopies, memberColumns,
 } from "./status.js";
 
 const maxVisibleProblems = 6;
@@ -78,8 +78,7 @@ function createServicesCard(status) {
     Instances: (service) => createRatio(instances.get(service), getFigures),
     "With all copies": (service) =>
       (hasSingleCopy(service) ? "single copy" : createRatio(instances.get(service), ({ replica }) => replica && !lacksCopies(replica))),
-    "Lag, commits": (service) => !hasSingleCopy(service) &&
-      createCount(instances.get(service).map(({ replica }) => getLag(replica)), { combine: (lags) => Math.max(...lags) }),
+    "Lag, commits": (service) => !hasSingleCopy(service) && createMaxLag(instances.get(service).map(({ replica }) => replica)),
     Failovers: (service) => sumField(nodes.get(service), "failovers"),
     Backlog: (service) => sumField(instances.get(service), "backlog_calls"),
     "Open runs": (service) => sumField(instances.get(service), "open_runs"),
@@ -103,7 +102,7 @@ function createInstancesCard(instances, limit) {
       State: createStateBadge,
       Leader: (instance) => instance.replica?.leader,
       Copies: (instance) => createCopies(instance.replica),
-      Lag: (instance) => getLag(instance.replica),
+      Lag: ({ replica }) => replica?.members?.length > 1 && createMaxLag([replica]),
       Backlog: (instance) => createCount([getFigures(instance)?.backlog_calls]),
       Bound: (instance) => createCount([getFigures(instance)?.bound_calls]),
       "Open runs": (instance) => createCount([getFigures(instance)?.open_runs]),

@@ -42,8 +42,11 @@ export function createStateBadge({ error, age_ns, result }) {
 
 const isLeader = (replica) => replica && replica.leader === replica.node;
 
-export const getLag = (replica) =>
-  (isLeader(replica) && replica.members?.length > 1 ? Math.max(...replica.members.map((member) => member.lag_entries)) : undefined);
+// Returns the lag of each member of a replica's group, which is undefined where it is unknown.
+const listLags = (replica) =>
+  (isLeader(replica) && replica.members ? replica.members.map((member) => (member.lag_unknown ? undefined : member.lag_entries)) : [undefined]);
+
+export const createMaxLag = (replicas) => createCount(replicas.flatMap(listLags), { combine: (lags) => Math.max(...lags) });
 
 export const lacksCopies = (replica) => replica && (!isLeader(replica) || replica.copies < replica.desired_copies);
 
