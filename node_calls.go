@@ -31,11 +31,6 @@ func (m *Method[Req, Resp]) submitCall(
 	if err := m.fillCall(&call, request, append(slices.Clip(options), WithIdempotencyKey(idempotencyKey))); err != nil {
 		return submitted, err
 	}
-	if _, isJSON := m.options.codec.(JSONCodec); isJSON {
-		if err := node.runtime.WaitForUnescapedLimit(ctx, call.Payload, node.runtime.GetMaxPayloadBytes()); err != nil {
-			return submitted, err
-		}
-	}
 	_, err = m.sendCall(&call, request, func() (_ CallID, err error) {
 		submitted, err = node.runtime.Submit(ctx, &call, awaitsResult)
 		return submitted.ID, err

@@ -60,11 +60,6 @@ func (s *Signal[T]) Submit(ctx context.Context, node *Node, id CallID, idempoten
 	if err != nil {
 		return err
 	}
-	if _, isJSON := s.codec.(JSONCodec); isJSON {
-		if err := node.runtime.WaitForUnescapedLimit(ctx, request.Payload, base.MaxSignalBytes); err != nil {
-			return err
-		}
-	}
 	return s.sendSignal(request, func() error { return node.runtime.SendSignal(ctx, request) })
 }
 

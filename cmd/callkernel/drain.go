@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,16 +77,8 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 
 // drainInstance repeats the request, each of which waits briefly at the instance.
 func (f *drainFlags) drainInstance(ctx context.Context, target adminapi.Target) (adminapi.DrainResult, error) {
-	for request, deadline := f.request, time.Now().Add(f.wait); ; {
-		result, err := target.Controller.Drain(ctx, request)
-		if err != nil && request.AbandonKeys && strings.Contains(err.Error(), `unknown field "abandon_keys"`) {
-			request.AbandonKeys = false // An earlier release always abandons them.
-			continue
-		}
-		if err != nil && request.AbandonDeferredHooks && strings.Contains(err.Error(), `unknown field "abandon_deferred_hooks"`) {
-			request.AbandonDeferredHooks = false // An earlier release defers no hook.
-			continue
-		}
+	for deadline := time.Now().Add(f.wait); ; {
+		result, err := target.Controller.Drain(ctx, f.request)
 		if err != nil || f.request.Undo || result.Drained || result.HasFailedCalls || result.HasKeys || time.Now().After(deadline) {
 			return result, err
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -168,12 +167,7 @@ func (s *session) collectPeerKnowledge(ctx context.Context, name string) (peerKn
 
 func (f *retireFlags) retireOnPeer(ctx context.Context, peer adminapi.Target, name string, incarnations []string) (adminapi.RetireResult, error) {
 	if !f.isDryRun {
-		result, err := peer.Controller.RetirePeer(ctx, adminapi.RetireRequest{Peer: name, Incarnations: incarnations})
-		if err != nil && strings.Contains(err.Error(), `unknown field "incarnations"`) {
-			err = base.Errorf(base.CodeUnsupportedVersion,
-				"its release cannot retire a database of %s that it has not met; upgrade it, and repeat the command", name)
-		}
-		return result, err
+		return peer.Controller.RetirePeer(ctx, adminapi.RetireRequest{Peer: name, Incarnations: incarnations})
 	}
 	result := adminapi.RetireResult{InDoubt: []base.CallID{}}
 	for calls, err := range peer.ScanPages(ctx, adminapi.Filter{Peer: name, States: []base.State{base.StatePending, base.StateRunning}}) {

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -76,33 +74,4 @@ func TestRetireRefusesSuccessorUnlessItsIncarnationIsNamed(t *testing.T) {
 	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments-1", "--yes").stderr, "--incarnation "+stats.Incarnation)
 	d.runCLI(exitFailure, "retire", "payments-1", "--yes", "--incarnation", "0000000000000001")
 	d.runCLI(0, "retire", "payments-1", "--yes", "--incarnation", stats.Incarnation)
-}
-
-// earlierController answers like the release 0579392.
-type earlierController struct{ adminapi.Controller }
-
-func (earlierController) RetirePeer(context.Context, adminapi.RetireRequest) (adminapi.RetireResult, error) {
-	return adminapi.RetireResult{}, errors.New(`invalid_argument: request body: json: unknown field "incarnations"`)
-}
-
-func (earlierController) Drain(_ context.Context, request adminapi.DrainRequest) (adminapi.DrainResult, error) {
-	switch {
-	case request.AbandonKeys:
-		return adminapi.DrainResult{}, errors.New(`invalid_argument: request body: json: unknown field "abandon_keys"`)
-	case request.AbandonDeferredHooks:
-		return adminapi.DrainResult{}, errors.New(`invalid_argument: request body: json: unknown field "abandon_deferred_hooks"`)
-	}
-	return adminapi.DrainResult{Draining: true, Drained: true}, nil
-}
-
-func TestDrainOmitsFieldsThatAnEarlierReleaseRefuses(t *testing.T) {
-	flags := drainFlags{request: adminapi.DrainRequest{AbandonKeys: true, AbandonDeferredHooks: true}}
-	result, err := flags.drainInstance(t.Context(), adminapi.Target{Controller: earlierController{}})
-	require.NoError(t, err)
-	require.True(t, result.Drained)
-}
-
-func TestRetireAsksForUpgradeOfPeerThatRefusesIncarnations(t *testing.T) {
-	_, err := new(retireFlags).retireOnPeer(t.Context(), adminapi.Target{Controller: earlierController{}}, "payments-1", []string{"0000000000000001"})
-	require.ErrorContains(t, err, "upgrade it")
 }

@@ -1,9 +1,9 @@
 package apitest_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
-	"math"
 	"reflect"
 	"testing"
 
@@ -56,6 +56,17 @@ func (p *legacyPrice) UnmarshalJSON(data []byte) error {
 
 func wrap[T any](item T) wrapper[T] { return wrapper[T]{item} }
 
+// encodeFormat4 returns a JSON payload as database format 4 stores it: each hash follows the document in base 4, with whitespace as digits.
+func encodeFormat4(encoded envelope.Envelope) []byte {
+	payload := bytes.Clone(encoded.Body)
+	for _, hash := range encoded.OmittedFields {
+		for shift := envelope.HashBits - 2; shift >= 0; shift -= 2 {
+			payload = append(payload, " \t\n\r"[hash>>shift%4])
+		}
+	}
+	return payload
+}
+
 // convertPayload encodes sent, and decodes the payload as the type of target, in the forms of database formats 5 and 4.
 func convertPayload(t *testing.T, sent, target any) (any, error) {
 	t.Helper()
@@ -63,7 +74,7 @@ func convertPayload(t *testing.T, sent, target any) (any, error) {
 	require.NoError(t, err)
 	var results [2]any
 	var errs [2]error
-	for index, payload := range [][]byte{encoded.Seal(), envelope.Downgrade(encoded.Seal(), math.MaxInt)} {
+	for index, payload := range [][]byte{encoded.Seal(), encodeFormat4(encoded)} {
 		decoded := reflect.New(reflect.TypeOf(target))
 		errs[index] = jsoncodec.Unmarshal(envelope.Open(payload), decoded.Interface())
 		results[index] = decoded.Elem().Interface()

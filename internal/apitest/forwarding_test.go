@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 var (
@@ -209,29 +207,6 @@ func TestForwardedSubmitOfOnAbortIsCompensation(t *testing.T) {
 	s.waitForKernelCounts(3, 1, 1, 1)
 	_, err := reserve.SubmitAndWait(s.ctx, s.nodes[0], "key", 1)
 	require.ErrorIs(t, err, errDeclined)
-	s.waitUntil("every release is done", func() bool { return doneCount.Load() >= releaseCount })
-}
-
-func TestCompensationIsNotSubmittedToEarlierRelease(t *testing.T) {
-	s := newForwardingService(t, 3)
-	for index := range s.environments {
-		s.environments[index].ReportedDatabaseFormat = record.SummaryFormat
-	}
-	const releaseCount = 12
-	var doneCount atomic.Int32
-	log := &logMatcher{text: "only once its instance runs on an upgraded node"}
-	s.configs[0].Logger = slog.New(slog.NewTextHandler(log, nil))
-	registrations := []registration{declineReservation, submitReleases(s, 0, releaseCount), failReleases(&doneCount)}
-	s.startNodes(allNodes, registrations...)
-	s.waitForKernelCounts(3, 1, 1, 1)
-	_, err := reserve.SubmitAndWait(s.ctx, s.nodes[0], "key", 1)
-	require.ErrorIs(t, err, errDeclined)
-	s.waitUntil("the hook waits", log.hasMatch.Load)
-	for _, index := range allNodes[1:] {
-		require.NoError(t, s.nodes[index].ShutdownForRestart(s.ctx))
-		s.environments[index].ReportedDatabaseFormat = 0
-		s.startNodes([]int{index}, registrations...)
-	}
 	s.waitUntil("every release is done", func() bool { return doneCount.Load() >= releaseCount })
 }
 

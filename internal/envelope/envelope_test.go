@@ -1,7 +1,7 @@
 package envelope
 
 import (
-	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,8 +11,7 @@ func TestFormsMatchWhatReleasesStore(t *testing.T) {
 	original := Envelope{OmittedFields: []uint32{27}, Body: []byte(`{}`)}
 	const sealed, legacy = "\x00\xc3ck\x9e\x5b\xe7\x01" + "\x01\x1b" + "\x00" + "{}", "{}" + "         \t\n\r"
 	require.Equal(t, sealed, string(original.Seal()))
-	require.Equal(t, legacy, string(Downgrade([]byte(sealed), len(legacy))))
-	require.Equal(t, "{}", string(Downgrade([]byte(sealed), len(legacy)-1)))
+	require.Equal(t, sealed, string(Join([]byte(legacy), []byte(strings.TrimSuffix(sealed, "{}")))))
 	require.Equal(t, original, Open([]byte(legacy)).MoveTrailer())
 }
 
@@ -22,14 +21,9 @@ func FuzzEnvelopeKeepsAnyBody(f *testing.F) {
 		f.Add([]byte(body), []byte("schema"))
 	}
 	f.Fuzz(func(t *testing.T, body, schema []byte) {
-		Open(body) // Any bytes can arrive from an earlier release.
+		Open(body) // Any bytes can be stored by an earlier release.
 		sealed := Envelope{Schema: schema, Body: body}.Seal()
 		require.Equal(t, string(schema), string(Open(sealed).Schema))
-		legacy, header, trailerBytes := Split(sealed, math.MaxInt)
-		require.Zero(t, trailerBytes)
-		require.Equal(t, string(sealed), string(Join(legacy, header)))
-		for _, payload := range [][]byte{sealed, legacy, Downgrade(legacy, math.MaxInt)} {
-			require.Equal(t, string(body), string(Open(payload).Body))
-		}
+		require.Equal(t, string(body), string(Open(sealed).Body))
 	})
 }

@@ -119,7 +119,7 @@ func (n *Node) waitForCallByRequest(
 		if answer, err = n.sendRequest(ctx, message); err == nil && condition.IsSatisfiedBy(answer.call.Summarize()) {
 			return read(&answer.call)
 		}
-		message.condition.MinRevision = answer.call.Revision + 1 // A node of wire version 3 reads only this field.
+		message.condition.MinRevision = answer.call.Revision + 1
 	}
 	return err
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // requestRetryDelay is the pause before a request goes to a node that has just refused it or could not be reached.
@@ -38,7 +36,7 @@ var storageFaultCodes = []base.Code{base.CodeDiskFull, base.CodeStorageFailed, b
 func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
 	startTime, mayHaveCommitted := n.getTime(), false
 	for {
-		target, isCurrent, err := n.waitForTarget(ctx, &message)
+		target, err := n.waitForTarget(ctx, &message)
 		if err != nil {
 			return response{}, convertRequestError(ctx, err, mayHaveCommitted)
 		}
@@ -57,19 +55,10 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 			local := message
 			local.startTime = processTime{n.processID, startTime}
 			answer = n.requests.executeLocally(ctx, local)
-		case message.kind == kindSubmit && isCurrent:
+		case message.kind == kindSubmit:
 			answer = n.forwardSubmit(ctx, message, target.node, startTime)
-		case message.kind != kindSubmit:
-			sent := message
-			if !isCurrent { // A suffix would make an earlier release ignore the payload's trailer.
-				sent.signalSender = protocol.SignalSender{}
-			}
-			answer = n.requests.forwardInWindow(ctx, sent, target.node)
-		default: // An earlier release could not subtract the wait for a window from the call's timeout.
-			sent := message
-			sent.call.FieldHashes = nil // They would need a suffix.
-			sent.call.ShortenTimeout(n.getTime() - startTime)
-			answer = n.requests.forward(ctx, sent, target.node)
+		default:
+			answer = n.requests.forwardInWindow(ctx, message, target.node)
 		}
 		if answer.lacksKey && message.isForFormerOwner {
 			return answer, nil
@@ -101,11 +90,9 @@ func convertRequestError(ctx context.Context, err error, mayHaveCommitted bool) 
 	return base.Errorf(base.CodeCommitUnknown, "an earlier attempt of the request may have committed, and the latest ended with %q", err.Error())
 }
 
-// waitForTarget returns the node that runs the instance of message, and whether it reads a requestSuffix. A compensation waits for
-// such a node, since any other one would store it as an ordinary call, which a retry limit ends. For a kindSubmit whose instance runs
-// nowhere, and for an instance that was removed, it returns a target that is not ready.
-func (n *Node) waitForTarget(ctx context.Context, message *request) (target leader, isCurrent bool, err error) {
-	hasWarned := false
+// waitForTarget returns the node that runs the instance of message. For a kindSubmit whose instance runs nowhere, and for an
+// instance that was removed, it returns a target that is not ready.
+func (n *Node) waitForTarget(ctx context.Context, message *request) (target leader, err error) {
 	err = n.waitUntil(ctx, &n.routeWaiters, func() bool {
 		if !n.requests.usedInstances[message.instance] {
 			n.requests.usedInstances[message.instance] = true
@@ -114,17 +101,9 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 		if target = (*n.leaders.Load())[message.instance]; !target.isReady || n.isClosed {
 			return !n.isClosed && (message.kind == kindSubmit || n.isInstanceRemoved(message.instance))
 		}
-		m := n.members.byName[target.node]
-		isCurrent = target.node == n.options.Self.Name || m != nil && m.report.DatabaseFormat >= record.DecisionFormat
-		isSuitable := isCurrent || !message.call.IsCompensation && !message.call.MayRepeat
-		if !isSuitable && !hasWarned {
-			hasWarned = true
-			n.logger.Warn("a possible duplicate or a compensation is submitted only once its instance runs on an upgraded node",
-				"method", message.call.Method.String(), "instance", message.instance, "leader", target.node)
-		}
-		return isSuitable
+		return true
 	})
-	return target, isCurrent, err
+	return target, err
 }
 
 // waitForKeyOwner waits up to keyOwnerTimeout for a leader other than previous, and then determines the instance of message again.

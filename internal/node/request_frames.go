@@ -79,7 +79,7 @@ type response struct {
 	wasResent bool
 }
 
-// requestSuffix ends a request unless it is zero. A node that reads no record.DecisionFormat ignores it.
+// requestSuffix ends a request unless it is zero.
 type requestSuffix struct {
 	isCompensation, requiresResultHook bool
 	mayRepeat, isAwaitedByRedrive      bool
@@ -141,20 +141,17 @@ func (r *request) codeFields(c *binenc.Coder) {
 	binenc.Uint(c, &r.payloads)
 }
 
-// encode appends the kind of a read's condition, or the header of the payload's envelope. A node of wire version 3 neither
-// sends nor reads them, and so answers a read with any revision from MinRevision on. awaitsResult and the fingerprints follow the
-// header, and an earlier node ignores them. They are left out where an empty header would make that node discard TrailerBytes.
-// A request with a payload has a suffix only if its receiver reads that, or if it is a query, whose TrailerBytes is 0 without a header.
+// encode appends the kind of a read's condition, or the optional fields of another request. Those start with the header of the
+// payload's envelope, which only release b445def9 sends separately. Without a suffix they are omitted if TrailerBytes is set, since
+// the receiver would reset it.
 func (r *request) encode() []byte {
 	sent, encoder := *r, binenc.NewEncoder(nil)
-	legacy, header, trailerBytes := envelope.Split(r.call.Payload, base.PayloadBytesCeiling)
-	sent.call.Payload, sent.call.TrailerBytes = legacy, r.call.TrailerBytes+trailerBytes
 	suffix := r.getSuffix()
 	hasSuffix := suffix != requestSuffix{}
 	if sent.codeFields(&encoder); r.kind == kindRead {
 		sent.condition.CodeKind(&encoder)
-	} else if len(header) > 0 || hasSuffix || (r.awaitsResult || len(r.call.Fingerprints) > 0) && sent.call.TrailerBytes == 0 {
-		encoder.Bytes(&header)
+	} else if hasSuffix || (r.awaitsResult || len(r.call.Fingerprints) > 0) && sent.call.TrailerBytes == 0 {
+		encoder.Bytes(new([]byte))
 		encoder.Bool(&sent.awaitsResult)
 		binenc.Slice(&encoder, &sent.call.Fingerprints, binenc.Fixed64)
 		if hasSuffix {
@@ -170,17 +167,13 @@ func decodeRequest(frame []byte) (message request, err error) {
 		return message, base.Errorf(base.CodeMalformedFrame, "a request's trailer of %d bytes is outside its payload", message.call.TrailerBytes)
 	}
 	switch {
-	case len(decoder.Buffer()) == 0:
 	case message.kind == kindRead:
 		message.condition.CodeKind(&decoder)
-	default:
+	case len(decoder.Buffer()) > 0:
 		var header []byte
-		if decoder.Bytes(&header); len(decoder.Buffer()) > 0 {
-			decoder.Bool(&message.awaitsResult)
-		}
-		if len(decoder.Buffer()) > 0 {
-			binenc.Slice(&decoder, &message.call.Fingerprints, binenc.Fixed64)
-		}
+		decoder.Bytes(&header)
+		decoder.Bool(&message.awaitsResult)
+		binenc.Slice(&decoder, &message.call.Fingerprints, binenc.Fixed64)
 		var suffix requestSuffix
 		if len(decoder.Buffer()) > 0 {
 			suffix.codeFields(&decoder)
@@ -220,14 +213,13 @@ func (r *response) codeFields(c *binenc.Coder, id *uint64, failure **base.Error)
 	c.Bytes(&call.Response.Data)
 }
 
-// responseSuffix follows the fields of a response. A node of wire version 3 neither sends nor reads it.
+// responseSuffix follows the fields of a response.
 type responseSuffix struct {
 	client string
 	// firstPayload belongs to an error with CodeIdempotencyConflict.
 	firstPayload []byte
-	// responseHeader is the header of the response's envelope.
-	responseHeader []byte
-	// A node that reads no record.DecisionFormat omits the remaining fields.
+	// responseHeader is the header of the response's envelope, which only release b445def9 sends separately.
+	responseHeader       []byte
 	redrives, redrivenAs base.CallID
 	firstFieldHashes     []byte
 	clock                processTime
@@ -242,20 +234,14 @@ func (s *responseSuffix) codeFields(c *binenc.Coder) {
 	binenc.String(c, &s.client)
 	c.Bytes(&s.firstPayload)
 	c.Bytes(&s.responseHeader)
-	if !c.IsDecoding() || len(c.Buffer()) > 0 {
-		c.CallID(&s.redrives)
-		c.CallID(&s.redrivenAs)
-		s.clock.codeFields(c)
-		c.Bool(&s.resultHooks.isKnown)
-		binenc.Slice(c, &s.resultHooks.methods, (*binenc.Coder).MethodName)
-	}
-	if !c.IsDecoding() || len(c.Buffer()) > 0 {
-		c.Bytes(&s.firstFieldHashes)
-	}
-	if !c.IsDecoding() || len(c.Buffer()) > 0 {
-		binenc.String(c, &s.instance)
-		c.Bool(&s.lacksKey)
-	}
+	c.CallID(&s.redrives)
+	c.CallID(&s.redrivenAs)
+	s.clock.codeFields(c)
+	c.Bool(&s.resultHooks.isKnown)
+	binenc.Slice(c, &s.resultHooks.methods, (*binenc.Coder).MethodName)
+	c.Bytes(&s.firstFieldHashes)
+	binenc.String(c, &s.instance)
+	c.Bool(&s.lacksKey)
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
 		c.Bool(&s.isApplicationError)
 	}
@@ -268,7 +254,6 @@ func (r *response) encode(id uint64) []byte {
 	}
 	sent, encoder, suffix := *r, binenc.NewEncoder(nil), responseSuffix{client: r.call.GetClient()}
 	suffix.redrives, suffix.redrivenAs, suffix.clock, suffix.resultHooks = r.call.GetOptions().Redrives, r.call.RedrivenAs, r.clock, r.resultHooks
-	sent.call.Response.Data, suffix.responseHeader, _ = envelope.Split(r.call.Response.Data, base.PayloadBytesCeiling)
 	suffix.instance, suffix.lacksKey, suffix.isApplicationError = r.instance, r.lacksKey, r.isApplicationError
 	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
@@ -281,10 +266,9 @@ func (r *response) encode(id uint64) []byte {
 func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	var failure *base.Error
 	decoder := binenc.NewFrameDecoder(wire.DetachPayload(frame))
-	suffix := responseSuffix{client: record.AnyClient}
-	if answer.codeFields(&decoder, &id, &failure); len(decoder.Buffer()) > 0 {
-		suffix.codeFields(&decoder)
-	}
+	var suffix responseSuffix
+	answer.codeFields(&decoder, &id, &failure)
+	suffix.codeFields(&decoder)
 	answer.call.Response.Data = envelope.Join(answer.call.Response.Data, suffix.responseHeader)
 	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}, Redrives: suffix.redrives}
 	answer.call.RedrivenAs, answer.clock, answer.resultHooks = suffix.redrivenAs, suffix.clock, suffix.resultHooks

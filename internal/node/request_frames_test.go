@@ -1,13 +1,11 @@
 package node
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -44,13 +42,6 @@ func TestReadCarriesItsCondition(t *testing.T) {
 		received, err := decodeRequest(sent.encode())
 		require.NoError(t, err)
 		require.Equal(t, condition, received.condition)
-
-		version3 := binenc.NewEncoder(nil)
-		sent.codeFields(&version3)
-		require.True(t, bytes.HasPrefix(sent.encode(), version3.Buffer()))
-		received, err = decodeRequest(version3.Buffer())
-		require.NoError(t, err)
-		require.Equal(t, record.WaitCondition{MinRevision: 3}, received.condition)
 	}
 }
 
@@ -72,7 +63,7 @@ func FuzzResponseFrames(f *testing.F) {
 	})
 }
 
-func TestSubmitAwaitsResultUnlessAnEarlierNodeWouldMisreadIt(t *testing.T) {
+func TestSubmitAwaitsResultUnlessItHasATrailer(t *testing.T) {
 	for trailerBytes, expected := range []bool{true, false} {
 		sent := request{kind: kindSubmit, instance: "trucks.1", awaitsResult: true}
 		sent.call.Payload, sent.call.TrailerBytes = []byte("payload"), trailerBytes

@@ -40,7 +40,7 @@ func (t TimeSpec) resolve(now base.WallTime) base.WallTime {
 type CallRequest struct {
 	Method  base.MethodName
 	Payload []byte
-	// TrailerBytes is the length of the trailer of a Payload without an envelope; see envelope.Downgrade.
+	// TrailerBytes is the length of the trailer of a Payload without an envelope; see envelope.Envelope.MoveTrailer.
 	TrailerBytes int
 	// Fingerprints are hashes of the request's value: for its current type, and then for earlier ones. A call that has none is
 	// stored whole for as long as its idempotency key.

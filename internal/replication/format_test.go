@@ -111,9 +111,7 @@ func listSampleMessages(version uint64) []message {
 			QueryID: 0x3333, HasHistory: true, Term: 3, Last: position{3, 9}, Configuration: sampleConfiguration, ProposedVoters: []string{"c"},
 		}},
 	}
-	if version >= 2 {
-		messages = append(messages, message{Kind: kindQuiescent})
-	}
+	messages = append(messages, message{Kind: kindQuiescent})
 	for index := range messages {
 		messages[index].Version = version
 		if m := &messages[index]; m.belongsToGroup() {

@@ -49,8 +49,8 @@ func (n *Node) decodeHello(frame []byte) (accepted hello, err error) {
 	}
 	switch {
 	case accepted.Version == 0:
-		return hello{}, base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has versions %d to %d",
-			m.Hello.Version, oldestProtocolVersion, protocolVersion)
+		return hello{}, base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has versions %d to %d; %s",
+			m.Hello.Version, oldestProtocolVersion, protocolVersion, base.UpgradeStep)
 	case accepted.Service != n.options.Service || accepted.ProcessID == 0:
 		return hello{}, base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", accepted.Service, n.options.Service)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/binenc"
 )
 
 // recordingConn is an inbound connection from node b. Its frames are guarded by the mutex of the Node that sends them.
@@ -28,8 +27,8 @@ func TestHighestCommonProtocolVersionIsUsed(t *testing.T) {
 		offered  []uint64
 		expected uint64
 	}{
-		"b70e4a4":       {[]uint64{1}, 1},
-		"this build":    {[]uint64{1, 2}, 2},
+		"b70e4a4":       {[]uint64{1}, 0},
+		"b445def9":      {[]uint64{1, 2}, 2},
 		"a later build": {[]uint64{2, 3}, 2},
 		"none":          {[]uint64{3}, 0},
 	} {
@@ -47,15 +46,6 @@ func TestHighestCommonProtocolVersionIsUsed(t *testing.T) {
 			defer node.mutex.Unlock()
 			assert.Equal(t, testCase.expected, node.findPeer("b").version)
 			assert.Equal(t, testCase.expected == 0, conn.isClosed)
-
-			// The build b70e4a4 refuses another first hello, and any message that version 1 cannot decode.
-			var versions []uint64
-			for decoder := binenc.NewDecoder(conn.frames[0]); len(decoder.Buffer()) > 0; {
-				var sent message
-				require.NoError(t, decodeMessage(&decoder, &sent, 1))
-				versions = append(versions, sent.Hello.Version)
-			}
-			assert.Equal(t, []uint64{1, 2}, versions)
 		})
 	}
 }

@@ -38,7 +38,7 @@ func BenchmarkInputLimits(b *testing.B) {
 			return [][]byte{encodeHello(protocolVersion), encodeAppend(protocolVersion, frameBytes/3, false, nil)}
 		},
 		"ReplicationFirstFrame": func() [][]byte {
-			return [][]byte{append(encodeHello(oldestProtocolVersion), encodeAppend(oldestProtocolVersion, frameBytes/3, false, nil)...)}
+			return [][]byte{append(encodeHello(oldestProtocolVersion-1), encodeAppend(oldestProtocolVersion, frameBytes/3, false, nil)...)}
 		},
 		"ReplicationConfiguration": func() [][]byte {
 			return [][]byte{encodeHello(protocolVersion), encodeAppend(protocolVersion, 1, true, bytes.Repeat([]byte(emptyChange), frameBytes/2))}

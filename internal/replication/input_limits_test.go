@@ -61,7 +61,7 @@ func encodeHello(version uint64) []byte {
 const emptyChange = "\x12\x00"
 
 func TestFirstFrameWithTooManyEntriesIsRefused(t *testing.T) {
-	frame := append(encodeHello(oldestProtocolVersion), encodeAppend(oldestProtocolVersion, 200_000, false, nil)...)
+	frame := append(encodeHello(oldestProtocolVersion-1), encodeAppend(oldestProtocolVersion, 200_000, false, nil)...)
 	require.ErrorContains(t, new(Node).handleFirstFrame(nil, frame), "with a list of 200000 elements")
 }
 

@@ -37,10 +37,10 @@ func (l *leadership) takeStartCommit() *raftpb.ConfChangeSingle {
 	return nil
 }
 
-// noteLeaderReply keeps the reply of step 1. The configurations of protocol version 1 carry no starts.
+// noteLeaderReply keeps the reply of step 1.
 func (g *group) noteLeaderReply(p *peer, received *reply) {
 	c := g.confirmation
-	if p.version >= 2 && g.isLeaderReply(received) && (c.leader != p.name || !isOfSameTerm(c.firstLeaderReply, received)) {
+	if g.isLeaderReply(received) && (c.leader != p.name || !isOfSameTerm(c.firstLeaderReply, received)) {
 		c.leader, c.firstLeaderReply = p.name, received
 	}
 }

@@ -69,7 +69,7 @@ func (n *Node) updateQuiescence() {
 
 func (n *Node) canQuiesce() bool {
 	isUnsettled := func(p *peer) bool {
-		return p.outbound == nil || p.version < 2 || n.clock-p.heardAt > n.limits.ElectionTimeout || n.clock-p.neededAt > n.limits.ElectionTimeout
+		return p.outbound == nil || n.clock-p.heardAt > n.limits.ElectionTimeout || n.clock-p.neededAt > n.limits.ElectionTimeout
 	}
 	return n.clock-n.activeAt >= n.limits.QuiescenceTimeout && n.isElectionTimeoutTick() && !n.isStopping && !n.log.isFlushing && n.log.err == nil &&
 		!slices.ContainsFunc(n.peers, isUnsettled) && !slices.ContainsFunc(n.groups, (*group).needsTicks)
