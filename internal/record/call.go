@@ -1,6 +1,8 @@
 package record
 
 import (
+	"time"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -40,13 +42,19 @@ const (
 	RiskOfLostRun Risk = 5
 )
 
-// CallOptions holds the immutable parameters that most calls lack.
+// CallOptions holds the parameters that most calls lack. A change replaces the whole value, which the image of a call shares.
 type CallOptions struct {
 	// Instance is the only instance that may run the call, or empty.
 	Instance    string
 	OrderingKey string
 	Metadata    map[string]string
+	// Deadline is a wall time, or 0. On the DeadlineClock it is later by ClockOffset, which needs Format8.
 	Deadline    base.WallTime
+	ClockOffset time.Duration
+	// Timeout is set if Deadline does not count from CreatedAt. Deadline is then 0 while the call waits for its start time, and with
+	// TimeoutExcludesQueue also while it waits for its ordering key. Both need Format8.
+	Timeout              time.Duration
+	TimeoutExcludesQueue bool
 	// Parent is the local run that made this child call, or 0.
 	Parent   base.RecordID
 	Detached bool
