@@ -1,6 +1,6 @@
 package main
 
-// kernelMutations are too rarely visible in random seeds. Tests of the root package detect them.
+// kernelMutations are too rarely visible in random seeds. Tests of package apitest detect them.
 var kernelMutations = []scriptedMutation{
 	{"TestDisableCancelOutlastsCancelRestartAndRetryLimit", mutation{"disable_cancel_is_not_saved", "protocol", "DisableCancel",
 		`m.editRun(r)`, ``}},

@@ -26,7 +26,7 @@ func (m scriptedMutation) getTestDirectory() string {
 	case slices.Contains(orchestratorMutations, m):
 		return "./internal/testing/sim"
 	case slices.Contains(kernelMutations, m):
-		return "."
+		return "./internal/apitest"
 	}
 	return "./internal/testing/sim/groups"
 }
