@@ -72,6 +72,9 @@ func (tx *Tx) GetStatus(_ context.Context, id CallID) (Status, error) {
 // Cancel asks for a call to be stopped. The request is durable once the transaction commits. It
 // either stops the handler before that commits or finds the call already finished;
 // [Kernel.WaitCancel] says which.
+//
+// If the call has failed and was re-driven, the request also applies to its re-drives. The result then names the latest one, so that
+// WaitCancel reports its outcome.
 func (tx *Tx) Cancel(_ context.Context, id CallID) (CancelID, error) {
 	return tx.unwrap().Cancel(id)
 }

@@ -52,10 +52,14 @@ func (c controller) cancelCall(ctx context.Context, tx *callkernel.Tx, id base.C
 	if status.State == base.StateDone || base.GetCode(err) == base.CodeExpired {
 		return result, base.CancelID{}, nil
 	}
+	cancelID, err := tx.Cancel(ctx, id)
+	if err == nil && cancelID.CallID != id {
+		status, err = tx.GetStatus(ctx, cancelID.CallID)
+		result.Redrive, result.State = cancelID.CallID, status.State
+	}
 	if !status.State.IsFinal() { // Otherwise the request only records that nobody expects a re-drive.
 		result.Outcome = adminapi.CancelRequested
 	}
-	cancelID, err := tx.Cancel(ctx, id)
 	return result, cancelID, err
 }
 

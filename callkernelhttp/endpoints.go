@@ -205,18 +205,17 @@ func (h *handler) serveCancel(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	status, err := h.findCall(request)
-	if err == nil {
-		status, err = h.cancelCall(ctx, status)
-	}
 	if err != nil {
 		return err
 	}
-	latest, err := h.cancelRedrives(ctx, status)
+	latest, err := h.cancelCall(ctx, status)
 	if err != nil {
 		return err
 	}
 	if latest = h.waitUntilFinal(ctx, latest, durations["wait"]); latest.CallID == status.CallID {
 		status = latest
+	} else if status, err = h.getStatus(ctx, status.CallID); err != nil { // The re-drive may be newer than the first status.
+		return err
 	}
 	described, err := h.describeCall(ctx, status)
 	if err != nil {
@@ -229,28 +228,17 @@ func (h *handler) serveCancel(writer http.ResponseWriter, request *http.Request)
 	return writeJSON(writer, http.StatusOK, described)
 }
 
-// cancelCall commits a cancel request unless the call is done, and returns the status after that. The request also prevents a
-// re-drive of a call that has failed or expired. CancelRequested may stem from a deadline, which does not.
+// cancelCall commits a cancel request unless the call is done, and returns the status of the call or of its latest re-drive. The request
+// also prevents a re-drive of a call that has failed or expired. CancelRequested may stem from a deadline, which does not.
 func (h *handler) cancelCall(ctx context.Context, status callkernel.Status) (callkernel.Status, error) {
-	if status.State == callkernel.StateDone {
-		return status, nil
-	}
-	if _, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CancelID, error) { return h.node.Cancel(ctx, status.CallID) }); err != nil {
-		return status, err
-	}
-	return h.getStatus(ctx, status.CallID)
-}
-
-// cancelRedrives cancels each re-drive that follows from status, a result of cancelCall, and returns the status of the last one, or status.
-// RedrivenAs is read after the cancel of its call has committed, so only a forced re-drive can be missed.
-func (h *handler) cancelRedrives(ctx context.Context, status callkernel.Status) (callkernel.Status, error) {
-	for !status.RedrivenAs.IsZero() {
-		redrive, err := h.getStatus(ctx, status.RedrivenAs)
-		if base.GetCode(err) == base.CodeExpired { // Only a finished call expires.
+	// One pass is enough, except after a forced re-drive, or at a leader of the previous release, which cancels no re-drive.
+	for id := status.CallID; status.State != callkernel.StateDone && !id.IsZero(); id = status.RedrivenAs {
+		cancelID, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CancelID, error) { return h.node.Cancel(ctx, id) })
+		if id != status.CallID && base.GetCode(err) == base.CodeExpired { // Only a finished call expires.
 			break
 		}
 		if err == nil {
-			status, err = h.cancelCall(ctx, redrive)
+			status, err = h.getStatus(ctx, cancelID.CallID)
 		}
 		if err != nil {
 			return status, err

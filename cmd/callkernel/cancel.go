@@ -129,7 +129,11 @@ func (f *cancelFlags) printResults(s *session, results []adminapi.CancelResult) 
 		for index, result := range results {
 			outcomeCounts[result.Outcome]++
 			if index < defaultListLimit {
-				p.printRow(result.CallID, result.Method, result.Instance, result.State, result.Outcome)
+				name := result.CallID.String()
+				if !result.Redrive.IsZero() {
+					name += " re-driven as " + result.Redrive.String()
+				}
+				p.printRow(name, result.Method, result.Instance, result.State, result.Outcome)
 			}
 		}
 		if len(results) > defaultListLimit {

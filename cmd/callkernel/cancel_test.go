@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,4 +95,25 @@ func TestCancelByFilterSkipsRepeatOfFailedRefund(t *testing.T) {
 		d.runCLI(0, "cancel", "--state=open", "--yes")
 		require.Equal(t, isCancelExpected, d.web.GetStatus(repeatIDs[0]).CancelRequested, request)
 	}
+}
+
+func TestCancelOfFailedCallStopsItsRedrive(t *testing.T) {
+	t.Parallel()
+	d, creditMethod := newDeployment(t, "web-1", "payments-1"), callkernel.NewMethod[string, string]("payments", "credit")
+	var hasFailed atomic.Bool
+	d.web, d.Nodes[1].Register = d.Nodes[0], func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		creditMethod.Handle(k, func(ctx context.Context, run *callkernel.Run, _ string) (callkernel.CommitFunc[string], error) {
+			if hasFailed.Swap(true) {
+				return handleCharge(ctx, run, "block")
+			}
+			return handleCharge(ctx, run, "decline")
+		})
+	}
+	d.Start()
+	id := d.web.WaitForState(kerneltest.Call(d.web, creditMethod, ""), callkernel.StateFailed).CallID
+	d.runCLI(0, "redrive", id.String())
+	redriveID := d.web.WaitForState(d.web.GetStatus(id).RedrivenAs, callkernel.StateRunning).CallID
+	require.Regexp(t, id.String()+" re-driven as "+redriveID.String()+" .* cancelled +stopped", d.runCLI(0, "cancel", id.String()).stdout)
+	require.Equal(t, callkernel.StateCancelled, d.web.GetStatus(redriveID).State)
 }

@@ -66,11 +66,13 @@ const (
 
 // CancelResult is the outcome for one call of a CancelRequest.
 type CancelResult struct {
-	Instance string        `json:"instance"`
-	CallID   base.CallID   `json:"call_id"`
-	Method   string        `json:"method"`
-	State    base.State    `json:"state"`
-	Outcome  CancelOutcome `json:"outcome"`
+	Instance string      `json:"instance"`
+	CallID   base.CallID `json:"call_id"`
+	Method   string      `json:"method"`
+	// Redrive is the latest re-drive of the call, if it has one. State and Outcome then refer to that.
+	Redrive base.CallID   `json:"redrive,omitzero"`
+	State   base.State    `json:"state"`
+	Outcome CancelOutcome `json:"outcome"`
 }
 
 // DrainRequest starts a drain, or ends it with Undo.

@@ -6,36 +6,61 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// DraftCancel adds the next cancel request for the call id to draft.
+// DraftCancel adds the next cancel request for the call id and for each of its re-drives to draft. It returns that of the latest call.
 func (m *Machine) DraftCancel(draft *Draft, id base.CallID) (base.CancelID, error) {
-	record, err := m.ReadCall(draft, id)
+	calls, err := m.readRedriveChain(draft, id)
 	if err != nil {
 		return base.CancelID{}, err
 	}
 	if len(draft.cancels) == 0 {
 		draft.cancelToken = m.takeCancelToken()
 	}
-	setDraftEntry(draft, &draft.cancels, id.Counter, draft.cancels[id.Counter]+1)
-	return base.CancelID{CallID: id, Number: record.CancelCount + 1, Token: draft.cancelToken}, nil
+	return draft.addCancels(calls), nil
 }
 
 // DraftCancelWithToken is DraftCancel for the only cancel of draft, which may be repeated with the same token. Only the first request
 // of a call can stop it, so only that one stores token and is returned to a repetition. Any later two have the same outcome.
 func (m *Machine) DraftCancelWithToken(draft *Draft, id base.CallID, token uint64) (base.CancelID, error) {
-	first := base.CancelID{CallID: id, Number: decidingCancel, Token: token}
-	switch stored, err := m.ReadCall(draft, id); {
-	case err != nil:
+	calls, err := m.readRedriveChain(draft, id)
+	if err != nil {
 		return base.CancelID{}, err
+	}
+	latest := &calls[len(calls)-1]
+	switch first := (base.CancelID{CallID: latest.ID, Number: decidingCancel, Token: token}); {
 	case token == record.NoCancelToken:
-	case stored.Summarize().HasCancel(first):
+	case latest.Summarize().HasCancel(first):
 		return first, nil
-	case stored.CancelCount == 0:
+	case latest.CancelCount == 0:
 		// An earlier attempt with token may have been rolled back, so no other request may inherit it.
 		draft.cancelToken, draft.wasRolledBack = token, true
-		setDraftEntry(draft, &draft.cancels, id.Counter, 1)
-		return first, nil
+		return draft.addCancels(calls), nil
 	}
 	return m.DraftCancel(draft, id)
+}
+
+// readRedriveChain returns the call id, followed by its re-drive, the re-drive of that, and so on. The chain ends before an expired
+// call, which has finished.
+func (m *Machine) readRedriveChain(draft *Draft, id base.CallID) (calls []record.CallRecord, _ error) {
+	for {
+		call, err := m.ReadCall(draft, id)
+		if len(calls) > 0 && base.GetCode(err) == base.CodeExpired {
+			return calls, nil
+		}
+		if calls = append(calls, call); err != nil || call.RedrivenAs.IsZero() {
+			return calls, err
+		}
+		id = call.RedrivenAs
+	}
+}
+
+// addCancels adds one request for each of calls, and returns the last.
+func (d *Draft) addCancels(calls []record.CallRecord) (last base.CancelID) {
+	for index := range calls {
+		call := &calls[index]
+		setDraftEntry(d, &d.cancels, call.ID.Counter, d.cancels[call.ID.Counter]+1)
+		last = base.CancelID{CallID: call.ID, Number: call.CancelCount + 1, Token: d.cancelToken}
+	}
+	return last
 }
 
 // takeCancelToken returns a token that no discarded request has. Only applyCancels gives it back.
