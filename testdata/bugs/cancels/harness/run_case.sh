@@ -14,7 +14,7 @@ trap 'rm -rf "$scratch_directory"' EXIT
 go build -C "$checkout" -o "$scratch_directory/callkernel" ./cmd/callkernel || exit 3
 cd "$scratch_directory" && "$build_script" "$checkout" "" workflownode-1 "${sources[@]}" || exit 3
 [ -z "${OLD_REVISION:-}" ] || LINKER_FLAGS="-X main.release=2" "$build_script" "$checkout" "$OLD_REVISION" workflownode-2 "${sources[@]}" || exit 3
-PYTHONPATH=$harness_directory:$workflows_directory:$harness_directory/../../single-copy/harness python3 -B -u "$driver"
+OLD_RELEASES=${OLD_REVISION:+2} PYTHONPATH=$harness_directory:$workflows_directory:$harness_directory/../../single-copy/harness python3 -B -u "$driver"
 case $? in
 0) exit 0 ;;
 10) exit 1 ;;

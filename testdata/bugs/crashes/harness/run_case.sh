@@ -15,7 +15,7 @@ for release in 1 2 3; do
 	LINKER_FLAGS="-X main.release=$release -X main.chargeStepName=$step_name" "$script_directory/../../remaining/harness/build.sh" \
 		"$checkout" "$revision" "workflownode-$release" "$workflows_directory/main.go" "$script_directory/scenario.go" || exit 3
 done
-PYTHONPATH=$script_directory:$workflows_directory python3 -B "$case_directory/drive.py"
+OLD_RELEASES="1 2" PYTHONPATH=$script_directory:$workflows_directory python3 -B "$case_directory/drive.py"
 case $? in
 0) exit 0 ;;
 10) exit 1 ;;

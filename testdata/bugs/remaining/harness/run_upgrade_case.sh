@@ -14,6 +14,7 @@ for release in 1 2; do
 	LINKER_FLAGS="-X main.release=$release" "$script_directory/build.sh" "$checkout" "$revision" "workflownode-$release" \
 		"$harness_directory/main.go" "$case_directory/scenario.go" || exit 3
 done
+[[ ${CONTROL:-} == 1 ]] || export OLD_RELEASES=1
 PYTHONPATH=$harness_directory python3 -B "$case_directory/drive.py"
 case $? in
 0) exit 0 ;;

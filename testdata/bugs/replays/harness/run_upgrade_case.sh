@@ -18,7 +18,7 @@ for release in 1 2 3; do
 	go mod edit -require github.com/gulmarfreight/callkernel@v0.0.0 -replace "github.com/gulmarfreight/callkernel=$source_directory" || exit 3
 	go build -mod=mod -ldflags "-X main.release=$release" -o "workflownode-$release" main.go scenario.go || exit 3
 done
-PYTHONPATH=$harness_directory python3 -B "$case_directory/drive.py"
+OLD_RELEASES=1 PYTHONPATH=$harness_directory python3 -B "$case_directory/drive.py"
 case $? in
 0) exit 0 ;;
 10) exit 1 ;;

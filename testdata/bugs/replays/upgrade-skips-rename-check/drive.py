@@ -1,30 +1,12 @@
-import os, signal
+import os
 
-from cluster import IS_CONTROL, run_case, wait_until
-
-
-def restart_node(cluster, node, release):
-    cluster.stop_node(node, signal.SIGTERM)
-    cluster.start_node(node, release)
-    cluster.wait_until_ready()
+from cluster import run_case
 
 
 def execute_case(cluster):
-    """Upgrades two of three nodes from 0579392, rolls them back, and upgrades all. With CONTROL=1, the run starts after the rollback."""
+    """A run charges under 0579392, and the upgrade renames that step without a declaration. It must not charge again."""
     cluster.set_flag("outage")
-    old_node, *upgraded_nodes = cluster.list_nodes("booking")
-    for node in upgraded_nodes:
-        restart_node(cluster, node, 2)
-    cluster.stop_node(old_node, signal.SIGTERM)
-    if not IS_CONTROL:
-        call_id = cluster.submit_booking("b1")
-        wait_until("the error of release 2", lambda: "503" in cluster.get_status(call_id)["error"])
-    cluster.start_node(old_node, 1)
-    cluster.wait_until_ready()
-    for node in upgraded_nodes:
-        restart_node(cluster, node, 1)
-    if IS_CONTROL:
-        call_id = cluster.submit_booking("b1")
+    call_id = cluster.submit_booking("b1")
     cluster.wait_for_progress(call_id, "charged")
     cluster.set_flag("outage", False)
     cluster.deploy_release(2)
