@@ -124,32 +124,6 @@ func TestSameInstanceAsFollowsEarlierCall(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
 }
 
-func TestSameInstanceAsFollowsMovedShard(t *testing.T) {
-	for name, precedesMove := range map[string]bool{"call before move": true, "call after move": false} {
-		t.Run(name, func(t *testing.T) {
-			_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
-			caller, oldOwner, newOwner, blocker := nodes[0], nodes[1], nodes[2], newLatch()
-			startNode(caller)
-			startNode(oldOwner, handleCharge, handleRefund)
-			startNode(newOwner, handleRefund, handleLong(charge, blocker.blockAttempt))
-			chargeID := completeCall(t, caller, charge, 1, findRoutingKey(5))
-			orderingKey := callkernel.WithOrderingKey("booking")
-			kerneltest.Call(caller, charge, 2, findRoutingKey(1023), orderingKey) // It delays the refund until the move has ended.
-			if precedesMove {
-				kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID), orderingKey)
-			}
-			assignAllShards(t, oldOwner, newOwner)
-			waitForRelease(t, oldOwner)
-			if !precedesMove {
-				kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID), orderingKey)
-			}
-			blocker.release()
-			completeCall(t, caller, refund, 2, findRoutingKey(5), orderingKey)
-			require.Equal(t, []int{1, 2}, listEffects(t, newOwner, "refund"))
-		})
-	}
-}
-
 func TestSameInstanceAsReachesInstanceWhileShardHasNoOwner(t *testing.T) {
 	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
 	caller, callee, other, blocker := nodes[0], nodes[1], nodes[2], newLatch()
@@ -162,35 +136,9 @@ func TestSameInstanceAsReachesInstanceWhileShardHasNoOwner(t *testing.T) {
 	receiveValue(t, blocker.arrivals)
 	kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID), orderingKey)
 	removeShardAssignment(t, caller)
-	waitForRelease(t, callee)
 	blocker.release()
 	completeCall(t, caller, refund, 2, callkernel.WithSameInstanceAs(chargeID), orderingKey)
 	require.Equal(t, []int{1, 2}, listEffects(t, callee, "refund"))
-}
-
-func TestFormerOwnerRejectsSameInstanceAsFromDirectoryWithoutShards(t *testing.T) {
-	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
-	caller, oldOwner, newOwner := nodes[0], nodes[1], nodes[2]
-	shared := caller.Config.Directory
-	var err error
-	caller.Config.Directory, err = callkernel.NewDirectoryWithServices(shared.ListServices(), shared.ListInstances()...)
-	require.NoError(t, err)
-	startNode(caller)
-	startNode(oldOwner, handleCharge, handleRefund)
-	startNode(newOwner, handleRefund)
-	chargeID := completeCall(t, caller, charge, 1, findRoutingKey(5))
-	removeShardAssignment(t, caller)
-	assignAllShards(t, oldOwner, newOwner)
-	waitForRelease(t, oldOwner)
-
-	refundID := kerneltest.Call(caller, refund, 1, callkernel.WithSameInstanceAs(chargeID))
-	kerneltest.WaitUntil(t, "the old owner has answered the refund", func() bool {
-		status := caller.GetStatus(refundID)
-		return status.State.IsFinal() || callkernel.GetCode(status.Err) == callkernel.CodeWrongShard
-	})
-	require.Empty(t, listEffects(t, oldOwner, "refund"))
-	require.NoError(t, caller.Config.Directory.Replace(shared.ListInstances()...))
-	kerneltest.WaitUntil(t, "the new owner has run the refund", func() bool { return len(listEffects(t, newOwner, "refund")) == 1 })
 }
 
 // removeShardAssignment lists the instances in the directory of node without shards.

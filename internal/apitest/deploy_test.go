@@ -200,18 +200,3 @@ func TestDrainWaitsForRunsAndLastsUntilCancelled(t *testing.T) {
 	require.NoError(t, callee.Kernel.CancelDrain(ctx))
 	requireDone(t, caller, charge, id, 2)
 }
-
-func TestWaitingCallsFollowReassignedShards(t *testing.T) {
-	ctx, caller, callees := startShardedService(t, handleCharge)
-	charges := startLoad(t, caller, charge, true)
-	charges.waitForMoreCalls()
-	require.NoError(t, callees[0].Kernel.Drain(ctx))
-	drainedEffects := listEffects(t, callees[0], "charge")
-	charges.waitForMoreCalls()
-
-	instances := caller.Config.Directory.ListInstances()
-	instances[1].Shards, instances[2].Shards = "", "0-1023"
-	require.NoError(t, caller.Config.Directory.Replace(instances...))
-	charges.requireExactlyOnce("charge")
-	require.Equal(t, drainedEffects, listEffects(t, callees[0], "charge"))
-}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // chargeOrExit is applyCharge, and then exits its goroutine for an odd request.
@@ -84,31 +83,4 @@ func TestHookIsRetriedAfterGoexit(t *testing.T) {
 	})
 	callRange(node, charge, 3)
 	waitForEffects(t, node, "done", 0, 1, 2)
-}
-
-// The rollback also discards the receipt of the call, so the callee may reject what it has executed.
-func TestCallOfRolledBackBatchTakesEffectOnlyOnItsNextInstance(t *testing.T) {
-	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
-	caller, directory := nodes[0], nodes[0].Cluster.Directory
-	swapped := directory.ListInstances()
-	swapped[1].Shards, swapped[2].Shards = swapped[2].Shards, swapped[1].Shards
-	executions := make(chan *kerneltest.Node, 16)
-	for _, callee := range nodes[1:] {
-		startNode(callee, func(k *callkernel.Kernel) {
-			charge.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request int) (int, error) {
-				response, err := applyCharge(ctx, tx, request)
-				if executions <- callee; len(executions) == 1 {
-					assert.NoError(t, directory.Replace(swapped...))
-					runtime.Goexit()
-				}
-				return response, err
-			})
-		})
-	}
-	startNode(caller)
-
-	completeCall(t, caller, charge, 1, callkernel.WithRoutingKey("a"))
-	require.Len(t, executions, 2)
-	require.Empty(t, listEffects(t, <-executions, "charge"))
-	require.Equal(t, []int{1}, listEffects(t, <-executions, "charge"))
 }

@@ -51,20 +51,18 @@ func TestRecoverLeavesIntactDatabaseUnchanged(t *testing.T) {
 }
 
 func TestRecoveryReportsRemovedPeerWhoseDrainWasUndoneAfterTheBackup(t *testing.T) {
-	ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
-	booking, removed := nodes[0], nodes[2]
+	ctx, booking, owner, removed := newRemovableCluster(t)
 	startNode(booking)
-	startNode(nodes[1], handleCharge)
+	startNode(owner, handleRefund)
 	startNode(removed, handleCharge)
-	key := findRoutingKey(1023)
-	completeCall(t, booking, charge, 1, key)
+	completeCall(t, booking, charge, 1, callkernel.WithAnyInstance())
 	require.NoError(t, removed.Kernel.Drain(ctx))
 	restore := backUpDatabase(t, booking)
 	require.NoError(t, removed.Kernel.CancelDrain(ctx))
-	completeCall(t, booking, charge, 2, key)
+	completeCall(t, booking, charge, 2, callkernel.WithAnyInstance())
 	require.NoError(t, removed.Kernel.Drain(ctx))
-	removeFromDirectory(t, removed)
-	completeCall(t, booking, charge, 3, key)
+	require.NoError(t, removed.Config.Directory.Replace(listOtherEntries(removed)...))
+	completeCall(t, booking, refund, 3, findRoutingKey(0))
 	removed.Stop()
 	restore()
 

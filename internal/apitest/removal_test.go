@@ -14,15 +14,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-// removeFromDirectory removes node from the shared directory, and returns a function that lists it again.
-func removeFromDirectory(t *testing.T, node *kerneltest.Node) (listAgain func()) {
-	shared := node.Cluster.Directory
-	entries := shared.ListInstances()
-	remaining := slices.DeleteFunc(slices.Clone(entries), func(entry callkernel.Instance) bool { return entry.Name == node.Config.Instance })
-	require.NoError(t, shared.Replace(callkernel.AssignShards(remaining...)...))
-	return func() { require.NoError(t, shared.Replace(entries...)) }
-}
-
 func chargeChildAndSleep(ctx context.Context, run *callkernel.Run, request int) error {
 	if _, err := charge.RunChild(ctx, run, "charge", request); err != nil {
 		return err
@@ -93,74 +84,6 @@ func TestDrainWaitsForDelayedCallToSameShard(t *testing.T) {
 	require.Equal(t, []int{1}, listEffects(t, owner, "refund"))
 }
 
-func TestNameOfRemovedInstanceCanBeUsedAgain(t *testing.T) {
-	t.Parallel()
-	for name, replace := range map[string]func(node *kerneltest.Node, listAgain func()){
-		"new database": func(node *kerneltest.Node, listAgain func()) {
-			node.Stop()
-			node.Config.Path += ".new"
-			listAgain()
-			node.Start()
-		},
-		"same database": func(node *kerneltest.Node, listAgain func()) {
-			node.Stop()
-			listAgain()
-			node.Start()
-		},
-		"same process": func(_ *kerneltest.Node, listAgain func()) { listAgain() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
-			booking, removed := nodes[0], nodes[2]
-			startNode(booking)
-			startNode(nodes[1], handleCharge)
-			startNode(removed, handleCharge)
-			key := findRoutingKey(1023)
-			completeCall(t, booking, charge, 1, key)
-			require.NoError(t, removed.Kernel.Drain(ctx))
-			listAgain := removeFromDirectory(t, removed)
-			completeCall(t, booking, charge, 2, key)
-
-			replace(removed, listAgain)
-			kerneltest.WaitUntil(t, "the drain has ended", func() bool { return !removed.GetStats().Draining })
-			completeCall(t, booking, charge, 3, key)
-			require.Contains(t, listEffects(t, removed, "charge"), 3)
-			require.Equal(t, []int{2}, listEffects(t, nodes[1], "charge"))
-		})
-	}
-}
-
-func TestPeerThatMissedTheDrainAcceptsTheSuccessor(t *testing.T) {
-	ctx, nodes := newCluster(t, "booking-1", "booking-2", "payments-1", "payments-2")
-	booking, absent, replaced := nodes[0], nodes[1], nodes[3]
-	startNode(booking)
-	startNode(absent)
-	startNode(nodes[2], handleCharge)
-	startNode(replaced, handleCharge)
-	key := findRoutingKey(1023)
-	completeCall(t, booking, charge, 1, key)
-	completeCall(t, absent, charge, 2, key)
-	require.NoError(t, absent.Kernel.Drain(ctx))
-	listAbsentAgain := removeFromDirectory(t, absent)
-	absent.Stop()
-
-	require.NoError(t, replaced.Kernel.Drain(ctx))
-	listReplacedAgain := removeFromDirectory(t, replaced)
-	completeCall(t, booking, charge, 3, key)
-	replaced.Stop()
-	replaced.Config.Path += ".new"
-	listReplacedAgain()
-	replaced.Start()
-	completeCall(t, booking, charge, 4, key)
-	replaced.Restart()
-
-	listAbsentAgain()
-	absent.Start()
-	require.NoError(t, absent.Kernel.CancelDrain(ctx))
-	completeCall(t, absent, charge, 5, key)
-	require.Equal(t, []int{4, 5}, listEffects(t, replaced, "charge"))
-}
-
 func TestRestartDoesNotEndDrainOfListedInstance(t *testing.T) {
 	ctx, booking, payments := startPair(t, handleCharge)
 	completeCall(t, booking, charge, 1)
@@ -191,4 +114,15 @@ func TestNewInstancesWorkWithoutTheirWitnesses(t *testing.T) {
 	startNode(nodes[1], handleCharge)
 	startNode(nodes[0])
 	completeCall(t, nodes[0], charge, 1)
+}
+
+// newRemovableCluster returns booking-1, payments-1 with every shard, and payments-2 without any.
+func newRemovableCluster(t *testing.T) (ctx context.Context, booking, owner, removable *kerneltest.Node) {
+	ctx, nodes := newCluster(t, "booking-1", "payments-1")
+	return ctx, nodes[0], nodes[1], nodes[0].Cluster.AddNode("payments-2")
+}
+
+// listOtherEntries returns the entries of the directory of node, apart from its own.
+func listOtherEntries(node *kerneltest.Node) []callkernel.Instance {
+	return slices.DeleteFunc(node.Config.Directory.ListInstances(), func(entry callkernel.Instance) bool { return entry.Name == node.Config.Instance })
 }

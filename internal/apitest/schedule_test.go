@@ -138,45 +138,6 @@ func TestScheduleContinuesDuringDrainButDoesNotBlockIt(t *testing.T) {
 	require.False(t, node.GetStats().Schedules[0].IsFiring)
 }
 
-// The successor has a cursor from before the lost instance's ticks.
-func TestRetiredOwnersTicksAreNotRepeated(t *testing.T) {
-	ctx, nodes := newCluster(t, "booking-1", "booking-2")
-	successor, lost, directory := nodes[0], nodes[1], nodes[0].Cluster.Directory
-	for _, node := range nodes {
-		startNode(node, declareSchedules(0,
-			callkernel.Schedule{Name: "books", Cron: "* * * * * *", Missed: callkernel.FireAllMissed, Overlap: callkernel.AllowOverlap}))
-	}
-	waitForTicks := func(node *kerneltest.Node, count uint64) {
-		count += node.GetStats().Events["tick_fired"]
-		kerneltest.WaitUntil(t, "the owner fires ticks", func() bool { return node.GetStats().Events["tick_fired"] >= count })
-	}
-	swapShards := func() {
-		entries := directory.ListInstances()
-		entries[0].Shards, entries[1].Shards = entries[1].Shards, entries[0].Shards
-		require.NoError(t, directory.ReplaceWithServices(directory.ListServices(), entries...))
-	}
-	waitForTicks(successor, 1)
-	swapShards()
-	waitForTicks(lost, 3)
-	ticks := listEffects(t, lost, "tick")
-	lost.Stop()
-	kerneltest.WaitUntil(t, "the owner is retired", func() bool {
-		_, err := successor.Kernel.RetirePeer(ctx, "booking-2")
-		return err == nil
-	})
-	retiredAt := time.Now()
-	swapShards()
-	kerneltest.WaitUntil(t, "the successor has run a tick", func() bool {
-		return successor.QueryInt("SELECT count(*) FROM effects WHERE value > ?", retiredAt.Unix()) > 0
-	})
-	ticks = append(ticks, listEffects(t, successor, "tick")...)
-	isFired := map[int]bool{}
-	for _, tick := range ticks {
-		require.False(t, isFired[tick], "the ticks are %v", ticks)
-		isFired[tick] = true
-	}
-}
-
 func TestTimerWithUniqueKey(t *testing.T) {
 	expiry, reminder := callkernel.NewTimer[int]("expiry"), callkernel.NewTimer[int]("reminder")
 	key := callkernel.WithUniqueKey("booking-7")

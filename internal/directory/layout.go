@@ -177,11 +177,23 @@ func (s *Snapshot) findContradiction(lock *Lock) error {
 	return fmt.Errorf(`a shard never changes its instance; set "shards" to %s. %s`, strings.Join(changes, " and "), lock.describeSeparation())
 }
 
+// CheckRemovable is [Lock.CheckRemovable] for the service of instance, which need not have a lock yet.
+func (s *Snapshot) CheckRemovable(instance string) error {
+	listed, _ := s.GetInstance(instance)
+	switch service, isListed := s.GetService(listed.Service); {
+	case !isListed:
+		return nil
+	case service.Instances > 0:
+		return fmt.Errorf(`service %q sets "instances", which cannot change; remove nodes instead`, service.Name)
+	case s.GetLock(service.Name) == nil:
+		return s.NewLock(service.Name, 0).CheckRemovable(instance)
+	}
+	return s.GetLock(listed.Service).CheckRemovable(instance)
+}
+
 // CheckRemovable returns an error unless a drain can remove the instance name from its service.
 func (l *Lock) CheckRemovable(name string) error {
 	switch locked, isListed := l.FindInstance(name); {
-	case l.InstanceCount > 0:
-		return fmt.Errorf(`service %q sets "instances", which cannot change; remove nodes instead`, l.Service)
 	case !isListed:
 		return nil
 	case locked.Shards != "":

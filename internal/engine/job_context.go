@@ -6,7 +6,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // jobContext is the root context of a handler or hook. It builds a base.CallInfo only on request.
@@ -30,9 +29,7 @@ type jobContext struct {
 	compensates base.CallID
 	// mayRepeat becomes protocol.Draft.MayRepeat of every transaction with this context.
 	mayRepeat bool
-	// originShard is the shard whose rows the function may write in the database of instance.
-	originShard record.OptionalShard
-	instance    string
+	instance  string
 }
 
 type jobContextKey struct{}
@@ -44,12 +41,12 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 		ctx.deadline, ctx.metadata = run.Deadline, run.Metadata
 		ctx.isCompensation = run.IsCompensation || ctx.kind == protocol.AbortHook
 		ctx.abortsFailedRun = ctx.kind == protocol.AbortHook && (run.State == base.StateFailed || run.IsResumable)
-		ctx.mayRepeat, ctx.originShard = run.Inherited || protocol.IsResubmitted(run), run.GetOriginShard()
+		ctx.mayRepeat = run.Inherited || protocol.IsResubmitted(run)
 	} else {
 		options := job.Call.GetOptions()
 		ctx.method, ctx.caller, ctx.attempt = job.Call.Method, e.options.Self.Name, job.Call.Attempt
 		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
-		ctx.compensates, ctx.mayRepeat, ctx.originShard = options.Compensates, job.Call.Inherited, job.Call.OriginShard
+		ctx.compensates, ctx.mayRepeat = options.Compensates, job.Call.Inherited
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
 		// The hook of an unsuccessful refund can repeat it. The hook of a done call can continue a polling loop, which a filter must cancel.
 		mayRepeatRefund := options.FollowsCancel && ctx.kind == protocol.ResultHook && job.Call.State != base.StateDone
@@ -109,12 +106,10 @@ func GetSubmitter(ctx context.Context) base.CallID {
 	return base.CallID{}
 }
 
-// getDraftOrigin returns zero unless ctx belongs to a handler or hook of this instance.
-func (e *Engine) getDraftOrigin(ctx context.Context) protocol.DraftOrigin {
-	if job, ok := ctx.Value(jobContextKey{}).(*jobContext); ok && job.instance == e.options.Self.Name {
-		return protocol.DraftOrigin{Method: job.method, Shard: job.originShard, FollowsCancel: job.followsCancel}
-	}
-	return protocol.DraftOrigin{}
+// followsCancel returns Draft.FollowsCancel. It is false unless ctx belongs to a handler or hook of this instance.
+func (e *Engine) followsCancel(ctx context.Context) bool {
+	job, ok := ctx.Value(jobContextKey{}).(*jobContext)
+	return ok && job.instance == e.options.Self.Name && job.followsCancel
 }
 
 // MayRepeat reports whether ctx belongs to a handler or hook that may also have run in lost commits.

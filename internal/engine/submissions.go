@@ -9,8 +9,3 @@ import (
 func (tx *Tx) CheckSubmission(request *protocol.CallRequest, askedOwners []record.FormerOwner) (isAccepted bool, formerOwners []record.FormerOwner) {
 	return tx.engine.machine.CheckSubmission(tx.draft, request, askedOwners)
 }
-
-// FindOtherShardHolder is [protocol.Machine.FindOtherShardHolder] in a transaction of Update.
-func (tx *Tx) FindOtherShardHolder(shard int) string {
-	return tx.engine.machine.FindOtherShardHolder(shard)
-}

@@ -116,7 +116,7 @@ func (e *Engine) runFunction(ctx context.Context, fn TxFunc) error { return e.ru
 
 func (e *Engine) runTx(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 	e.draft.Reset()
-	e.draft.MayRepeat, e.draft.Origin = MayRepeat(ctx), e.getDraftOrigin(ctx)
+	e.draft.MayRepeat, e.draft.FollowsCancel = MayRepeat(ctx), e.followsCancel(ctx)
 	tx.engine, tx.draft, tx.context = e, &e.draft, txContext{Context: ctx, tx: tx}
 	var functionErr error
 	run := func(sqlTx *database.Tx) error {

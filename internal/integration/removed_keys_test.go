@@ -12,9 +12,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// newRemovalService returns three single copies with a short AckDelay, for which a drain waits after a call of an instance to itself.
+// newRemovalService returns a service of one instance with a short AckDelay, for which a drain waits after a call of the instance to itself.
 func newRemovalService(t *testing.T) *ledgerService {
-	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s := newLedgerService(t, 1, callkernel.Service{Replicas: 1})
+	s.publishNodes(0)
 	environment := base.GetEnvironment(s.ctx)
 	environment.AdjustLimits = func(limits *base.Limits) { limits.AckDelay = 100 * time.Millisecond }
 	s.ctx = base.WithEnvironment(s.ctx, environment)
@@ -24,15 +25,12 @@ func newRemovalService(t *testing.T) *ledgerService {
 func TestDrainIsRefusedWhileIdempotencyKeyIsStored(t *testing.T) {
 	t.Parallel()
 	s := newRemovalService(t)
-	s.assignMovedKey(s.directory, 0)
-	s.startNodes(0, 1, 2)
-	firstID, k := s.submitEntry(1, movedKey), s.nodes[0].ListKernels()[0]
+	s.startNodes(0)
+	firstID, k := s.submitEntry(0, submittedKey), s.nodes[0].ListKernels()[0]
 	require.ErrorIs(t, k.Drain(s.ctx), callkernel.ErrDraining)
 	require.ErrorContains(t, k.DrainAndAbandonFailedCalls(s.ctx), "idempotency keys")
-	s.submitEntry(1, "order-2") // The instance has kept its shards.
-
-	s.assignShards(s.directory, "", "0-1,3-1023", "2")
-	require.Equal(t, firstID, s.submitEntry(1, movedKey))
+	s.submitEntry(0, "order-2") // The instance still accepts keys.
+	require.Equal(t, firstID, s.submitEntry(0, submittedKey))
 	require.ErrorIs(t, k.Drain(s.ctx), callkernel.ErrDraining)
 	require.NoError(t, k.DrainAndAbandonKeys(s.ctx))
 }
@@ -41,27 +39,9 @@ func TestDrainSucceedsAfterIdempotencyKeysHaveExpired(t *testing.T) {
 	t.Parallel()
 	s := newRemovalService(t)
 	s.configs[0].Retention, s.configs[0].IdempotencyKeyRetention = time.Second, time.Second
-	s.assignMovedKey(s.directory, 0)
-	s.startNodes(0, 1, 2)
-	s.waitUntil("the owner has a key", func() bool { return s.submitWithShortTimeout(0, movedKey) == nil })
+	s.startNodes(0)
+	s.waitUntil("the owner has a key", func() bool { return s.submitWithShortTimeout(0, submittedKey) == nil })
 	s.waitUntil("the drain succeeds", func() bool { return s.nodes[0].ListKernels()[0].Drain(s.ctx) == nil })
-}
-
-func TestCallOfRemovedInstanceIsUnknownAtNodeThatSubmittedIt(t *testing.T) {
-	t.Parallel()
-	s := newRemovalService(t)
-	s.assignMovedKey(s.directory, 2)
-	s.startNodes(0, 1, 2)
-	id := s.submitEntry(0, movedKey)
-	require.NoError(t, s.nodes[2].ListKernels()[0].ForceDrain(s.ctx))
-	s.assignShards(s.directory, "0", "1-1023")
-	s.shutDownNodes(s.ctx, 2)
-	s.waitUntil("the call is unknown", func() bool {
-		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-		defer cancel()
-		_, err := s.nodes[0].GetStatus(ctx, id)
-		return errors.Is(err, callkernel.ErrUnknownCall)
-	})
 }
 
 func TestDrainAbandonsExpiredKeyWithItsFailedCall(t *testing.T) {
@@ -92,9 +72,8 @@ func startDrainBehindFailedCall(t *testing.T) (s *ledgerService, k *callkernel.K
 		})
 		return nil
 	}
-	s.assignMovedKey(s.directory, 0)
-	s.startNodes(0, 1, 2)
-	s.waitUntil("the owner has a key", func() bool { return s.submitWithShortTimeout(0, movedKey) == nil })
+	s.startNodes(0)
+	s.waitUntil("the owner has a key", func() bool { return s.submitWithShortTimeout(0, submittedKey) == nil })
 	s.waitUntil("the call has failed", func() bool {
 		for found, err := range s.nodes[0].ListKernels()[0].FindCalls(s.ctx, callkernel.CallFilter{Redrivable: true}) {
 			failedID = found.CallID

@@ -34,13 +34,11 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsRes
 	call.MayRepeat, call.Submitter = engine.MayRepeat(ctx), engine.GetSubmitter(ctx)
 	engine.NoteUnsavedWork(ctx)
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Warn)
-	service, shard := n.getService(), directory.GetShard(call.IdempotencyKey)
-	owner, hasOwner := n.options.GetDirectory().GetOwner(service.Name, shard)
-	if service.Instances > 0 {
-		owner = service.GetOwner(shard)
-	} else if !hasOwner {
+	service := n.options.Self.Service
+	owner, hasOwner := n.options.GetDirectory().GetKeyOwner(service, directory.GetShard(call.IdempotencyKey))
+	if !hasOwner {
 		return engine.Call{}, base.Errorf(base.CodeInvalidArgument,
-			`Submit needs "instances" or "shards" for service %q in the directory, so that a key keeps its owner when a node is added`, service.Name)
+			`Submit needs "instances" or "shards" for service %q in the directory, so that a key keeps its owner when a node is added`, service)
 	}
 	call.IsAwaitedByRedrive = engine.IsAwaitedByRedrive(ctx, owner)
 	awaitsResult = awaitsResult && (*n.leaders.Load())[owner].node != n.options.Self.Name
@@ -64,7 +62,6 @@ func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error
 	n.mutex.Lock()
 	token := max(n.random.Uint64(), record.NoCancelToken+1)
 	n.mutex.Unlock()
-	engine.NoteSender(ctx, false)
 	answer, err := n.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
 	return answer.cancelID, err
 }

@@ -135,7 +135,7 @@ func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey strin
 		if message.instance, err = n.findKeyOwner(name.Service, routingKey); err != nil {
 			return nil, err
 		}
-		answer := n.forwardQuery(ctx, message)
+		answer := n.queries.forward(ctx, message, message.instance)
 		if base.GetCode(answer.err) != base.CodeMoved {
 			if answer.err == nil || ctx.Err() == nil {
 				return answer.call.Response.Data, answer.getQueryError()
@@ -214,9 +214,6 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 	info := base.CallInfo{Method: name.String(), Function: "Query", Caller: callerService, Metadata: message.call.Metadata}
 	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload, info)
 	_, answer.isApplicationError = errors.AsType[applicationError](answer.err)
-	if refusal, isRefusal := errors.AsType[shardRefusalError](answer.err); isRefusal {
-		answer.instance = refusal.holder
-	}
 	return answer
 }
 
@@ -273,9 +270,6 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 		return handlerErr
 	})
 	endExecution(err)
-	if !hasRun && base.GetCode(err) == base.CodeWrongShard {
-		err = k.refuseShard(ctx, shard, err)
-	}
 	switch {
 	case err == nil:
 		if err := record.CheckSize("response", len(encoded), k.Node.options.Limits.MaxPayloadBytes); err != nil {

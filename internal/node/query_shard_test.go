@@ -19,7 +19,6 @@ func (r *closeRecorder) Close() { r.isClosed = true }
 func TestRefusalOfOneKeyKeepsTheStreamOfOtherQueries(t *testing.T) {
 	table := requestTable{node: &Node{}, closesOnMove: true}
 	for refusal, expectsClose := range map[*base.Error]bool{
-		base.Errorf(base.CodeMoved, "its directory gives the key to %q", "payments-2"):           false,
 		base.Errorf(base.CodeMoved, "%w", base.Errorf(base.CodeWrongShard, "shard 7 is moving")): false,
 		base.Errorf(base.CodeMoved, "its kernel has not started on node payments-1"):             true,
 	} {

@@ -14,7 +14,7 @@ import (
 // requestRetryDelay is the pause before a request goes to a node that has just refused it or could not be reached.
 const requestRetryDelay = 50 * time.Millisecond
 
-// keyOwnerTimeout bounds each wait of a kindSubmit for an instance, which can be removed or retired meanwhile.
+// keyOwnerTimeout bounds each wait of a kindSubmit for a former owner of its key, which can be removed or retired meanwhile.
 const keyOwnerTimeout = time.Second
 
 // errRerouted ends one attempt of a request, which is then sent to the instance's current node.
@@ -73,7 +73,6 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		}
 		n.waitForOtherLeader(ctx, message.instance, target, requestRetryDelay)
 		message.isRepeated = true
-		n.updateKeyOwner(&message, answer.instance)
 	}
 }
 
@@ -106,13 +105,12 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 	return target, err
 }
 
-// waitForKeyOwner waits up to keyOwnerTimeout for a leader other than previous, and then determines the instance of message again.
+// waitForKeyOwner waits up to keyOwnerTimeout for a leader other than previous. It fails for a former owner that has none.
 func (n *Node) waitForKeyOwner(ctx context.Context, message *request, previous leader) error {
 	hasChanged := n.waitForOtherLeader(ctx, message.instance, previous, keyOwnerTimeout)
 	if ctx.Err() != nil || !hasChanged && message.isForFormerOwner {
 		return cmp.Or(ctx.Err(), error(errRerouted))
 	}
-	n.updateKeyOwner(message, "")
 	return nil
 }
 
@@ -121,7 +119,7 @@ func (n *Node) isInstanceRemoved(instance string) bool {
 	return !isListed && n.getService().Instances == 0
 }
 
-// newRemovalError does not deny the call, since a later directory may list instance again.
+// newRemovalError does not deny the call, since instance may have committed the request before its removal.
 func newRemovalError(instance string) error {
 	return base.Errorf(base.CodeCommitUnknown, "the outcome is unknown, because the directory no longer lists instance %s", instance)
 }

@@ -23,7 +23,6 @@ func (n *Node) SendSignal(ctx context.Context, signal *protocol.SignalRequest) e
 	if err != nil {
 		return err
 	}
-	engine.NoteSender(ctx, true)
 	_, err = n.sendRequest(ctx, request{kind: kindSignal, instance: owner, callID: signal.Call, signalSender: sender, call: protocol.CallRequest{
 		Method: base.MethodName{Name: signal.Name}, Payload: signal.Payload, TrailerBytes: signal.TrailerBytes, IdempotencyKey: signal.IdempotencyKey,
 	}})

@@ -241,9 +241,7 @@ func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 	}
 	if status.Rejected && status.Error != nil {
 		m.noteRejection(s, c.task.method, status.Error.Code)
-		m.noteShardHolder(c, status)
 		m.unbindCall(c, status.Error)
-		m.offerToShardHolder(c, s.peer.name)
 		return
 	}
 	m.copyStatus(c, status)

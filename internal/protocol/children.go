@@ -17,7 +17,7 @@ func (m *Machine) CallChild(a *Attempt, step record.Step, request *CallRequest) 
 	if err := m.checkRepeatedMethod(r, &step, request.Method); err != nil {
 		return base.CallID{}, err
 	}
-	draft := Draft{MayRepeat: IsResubmitted(&r.RunRecord), Origin: DraftOrigin{Method: r.Method, Shard: r.GetOriginShard()}}
+	draft := Draft{MayRepeat: IsResubmitted(&r.RunRecord)}
 	id, err := m.draftNewCall(&draft, request, r.ID)
 	if err != nil {
 		return id, err
@@ -56,7 +56,7 @@ func (m *Machine) endChildren(r *run, state base.State) {
 	}
 	key := int64(r.ID)
 	entries := m.storage.ListEntries(record.ChildIndex, record.Entry{Key: key}, key, math.MaxInt)
-		r.ChildCount = len(entries)
+	r.ChildCount = len(entries)
 	isOmitted := m.listOmittedChildren(r)
 	// Newest first: cancelling an ordered call would otherwise bind its successor.
 	for _, entry := range slices.Backward(entries) {

@@ -120,13 +120,16 @@ func (m *Machine) traceFailedRun(r *run, trace wire.Trace) {
 	}
 }
 
+// maxDialedSiblings is the largest service in which traceSubmittedCompensation opens connections.
+const maxDialedSiblings = 32
+
 // traceSubmittedCompensation tells the connected instances of the service, since step does not name the owner of its call. A drain in a
 // small service also connects to the others.
 func (m *Machine) traceSubmittedCompensation(step *record.Step, trace wire.Trace) {
 	id, _ := base.ParseCallID(step.Name) // NoteSubmittedCompensation has formatted it.
 	names := m.directory.ListServiceNames(m.self.Service)
 	for _, name := range names {
-		if p := m.peers[name]; p != nil && p.session != nil || trace.Waiter.IsZero() && len(names) <= maxEagerInstances {
+		if p := m.peers[name]; p != nil && p.session != nil || trace.Waiter.IsZero() && len(names) <= maxDialedSiblings {
 			m.sendRemoteDependency(name, id, trace)
 		}
 	}

@@ -102,8 +102,6 @@ func (m *Machine) CheckDrained() error {
 			"or for a call that only this instance may run", base.DescribePeers(dependent))
 	case len(missing) > 0:
 		return base.Errorf(base.CodeDraining, "%s must still confirm that nothing is open", base.DescribePeers(missing))
-	case !m.meta.Shards.Held.IsEmpty():
-		return base.Errorf(base.CodeDraining, "shards %s have yet to be released", &m.meta.Shards.Held)
 	}
 	return nil
 }
@@ -111,17 +109,6 @@ func (m *Machine) CheckDrained() error {
 // hasDrainWork reports whether the drain has to stay in its first phase.
 func (m *Machine) hasDrainWork() bool {
 	return m.now.Monotonic < m.drainWaitExpiresAt || m.checkWorkFinished() != nil
-}
-
-// repeatDrainRequests follows a change of the held shards. Peers store a drain only while it holds none.
-func (m *Machine) repeatDrainRequests() {
-	if !m.meta.Draining {
-		return
-	}
-	for _, p := range m.listPeers() {
-		p.drainConfirmed = false
-		m.touch(p)
-	}
 }
 
 func (m *Machine) checkWorkFinished() error {
@@ -162,7 +149,7 @@ func (m *Machine) askForDrainAck(p *peer) {
 		m.armTimer(&p.timer, base.ComputeBackoff(minDrainNoticeInterval, maxDrainNoticeInterval, s.sentNoticeCount), p)
 		s.sentNoticeCount++
 	default:
-		m.send(s, &wire.Drain{IsRemoval: m.meta.Shards.Held.IsEmpty(), Schedules: m.listScheduleCursors(s)})
+		m.send(s, &wire.Drain{IsRemoval: true})
 		m.armTimer(&p.timer, drainResendInterval, p)
 		s.hasSentDrain = true
 	}
@@ -191,7 +178,6 @@ func (m *Machine) receiveDrain(s *session, drain *wire.Drain) {
 		m.receiveReport(s)
 		return
 	}
-	m.mergeScheduleCursors(drain.Schedules)
 	if isNeeded := m.traceForDrainingPeer(s); !isNeeded && drain.IsRemoval {
 		m.storeDrainState(s.channel, max(s.channel.Drain, wire.Drained))
 	}

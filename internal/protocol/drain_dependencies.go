@@ -168,7 +168,6 @@ func (m *Machine) traceEntriesForDrain(index record.Index, first record.Entry, l
 func (m *Machine) traceCallForDrain(c *call) {
 	if c.Phase != record.PhaseBacklog {
 		m.sendDependency(c, wire.Trace{})
-		m.bindToShardHolder(c, true)
 		return
 	}
 	if w := m.findDrainingWindow(m.getRoute(c)); m.canBindDependency(c, w) {

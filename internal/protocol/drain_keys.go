@@ -2,10 +2,13 @@ package protocol
 
 import "github.com/gulmarfreight/callkernel/internal/base"
 
-// CheckKeysExpired returns an error if the removal of the instance would let the next owner of a shard repeat a submitted call.
+// CheckKeysExpired returns an error if the removal of the instance would delete idempotency keys that a Submit still looks up. It can
+// have those as the only instance of its service, or as a former owner of shards.
 func (m *Machine) CheckKeysExpired() error {
-	hasMovableShards := !m.hasFixedShards() && (m.directory.HasListedShards(m.self.Service) || m.isOnlyInstance() || !m.meta.Keys.Released.IsEmpty())
-	if hasMovableShards && m.storage.HasKeysExcept(m.isRetainedOnlyAsFailure) {
+	service, _ := m.directory.GetService(m.self.Service)
+	owned := m.getOwnedShards()
+	hasSubmittedKeys := service.Instances == 0 && (!owned.IsEmpty() || !m.meta.Keys.Released.IsEmpty())
+	if hasSubmittedKeys && m.storage.HasKeysExcept(m.isRetainedOnlyAsFailure) {
 		return base.Errorf(base.CodeDraining, "%w (IdempotencyKeyRetention is %v; a re-driven call keeps its key for FailureRetention)",
 			base.ErrStoredKeys, m.limits.IdempotencyKeyRetention)
 	}

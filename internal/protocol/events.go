@@ -43,7 +43,6 @@ const (
 	eventTickOverlapped
 	eventOrderingCycleBroken
 	eventDrainDependencyBound
-	eventShardDependencyBound
 	eventHandlerRetried
 	eventHookFailed
 	eventAbortHookStarted
@@ -105,7 +104,6 @@ var eventNames = [eventCount]string{
 	eventTickOverlapped:       "tick_overlapped",
 	eventOrderingCycleBroken:  "ordering_cycle_broken",
 	eventDrainDependencyBound: "drain_dependency_bound",
-	eventShardDependencyBound: "shard_dependency_bound",
 	eventHandlerRetried:       "handler_retried",
 	eventHookFailed:           "hook_failed",
 	eventAbortHookStarted:     "abort_hook_started",

@@ -49,8 +49,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	previous, meta := m.meta.Incarnation, m.editMeta()
 	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
-	m.storeReleasedShards(m.getShardState().Owned)
-	meta.Shards = record.ShardState{IsTracked: true} // The lost commits may have released any shard.
+	meta.Shards = record.ShardState{IsTracked: true} // The backup may precede a shard move of release b445def9.
 	m.fencing.RequireConfirmations(nil)              // The new incarnation has no commit to lose.
 	m.skipLostTicks()
 	for _, s := range m.listSessions() {

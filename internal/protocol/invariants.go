@@ -23,7 +23,6 @@ func (m *Machine) CheckInvariants() error {
 		m.checkScheduler(),
 		m.fencing.CheckInvariants(),
 		m.tracer.CheckInvariants(),
-		m.handoff.CheckInvariants(m.meta.Shards),
 	)
 }
 

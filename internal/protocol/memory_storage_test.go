@@ -116,3 +116,5 @@ func (s *memoryStorage) ListEntries(index record.Index, first record.Entry, last
 func (*memoryStorage) HasKeysThrough(base.RecordID) bool { return false }
 
 func (*memoryStorage) HasKeysExcept(func(base.CallID) bool) bool { return false }
+
+func (*memoryStorage) LoadKey(string) (record.KeyRecord, bool) { return record.KeyRecord{}, false }

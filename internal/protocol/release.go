@@ -84,7 +84,6 @@ func (m *Machine) Release() {
 	}
 	out.drainRequests = truncate(out.drainRequests)
 	m.scheduleDrainTrace()
-	m.scheduleHandoff()
 	for _, s := range out.unflushed {
 		s.needsFlush = false
 		m.flushSession(s)

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -9,14 +8,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// A peer stores the end of an instance's drain in their channel, so that the name can be used again:
-//
-//   - A new database of that name is accepted as the successor, since the old one left nothing open. It stores the removal for
-//     peers that have missed the drain, because they were removed earlier or restored from a backup.
-//   - The old database is told when it has been removed from the directory and listed again, which ends its drain. Only a
-//     node that had the directory without it can tell: another node's directory may still be the earlier one.
-
-var errPeerListedAgain = errors.New("the drained peer is in the directory again")
+// A peer stores the end of an instance's drain in their channel, and then waits for that instance no more. The lock of the service
+// makes the name final. Release b445def9 let a new database succeed a drained one, so the handshake still accepts such a successor.
 
 // storeDrainState sets what is known of the drain of the peer of ch.
 func (m *Machine) storeDrainState(ch *channel, state wire.DrainState) {
@@ -24,25 +17,6 @@ func (m *Machine) storeDrainState(ch *channel, state wire.DrainState) {
 		m.editChannel(ch)
 		ch.Drain, ch.RemovedOnNode = state, ""
 		m.forceCommit()
-	}
-}
-
-// storeRemoval records that the directory of this node lacks the drained peer of ch.
-func (m *Machine) storeRemoval(ch *channel) {
-	m.storeDrainState(ch, wire.DrainedAndRemoved)
-	if ch.RemovedOnNode != m.node && m.hasFormat(record.DecisionFormat) {
-		m.editChannel(ch)
-		ch.RemovedOnNode = m.node
-		m.forceCommit()
-	}
-}
-
-// storeRemovedIncarnation records the database that hello reports as drained and removed, if any.
-func (m *Machine) storeRemovedIncarnation(hello *wire.Hello) {
-	isRemoved := hello.SeenDrain == wire.DrainedAndRemoved && hello.SeenIncarnation != m.meta.Incarnation
-	if isRemoved && !m.fencing.PrecedesRemoval(hello) && m.hasFormat(record.DecisionFormat) {
-		removed := record.RemovedIncarnation{Incarnation: hello.SeenIncarnation, LastCommit: hello.SeenPosition.Commit}
-		m.editMeta().RemovedIncarnations = append(slices.Clip(m.meta.RemovedIncarnations), removed)
 	}
 }
 
@@ -55,14 +29,6 @@ func (m *Machine) listPresentedPredecessors(hello *wire.Hello) []base.Incarnatio
 	return append(slices.Clip(m.meta.Predecessors), hello.SeenIncarnation)
 }
 
-// getPresentedDrain returns the value of Hello.SeenDrain for p.
-func (m *Machine) getPresentedDrain(p *peer) wire.DrainState {
-	if p.getLiveRecord().RemovedOnNode != m.node {
-		return min(p.getSeenDrain(), wire.Drained)
-	}
-	return p.getSeenDrain()
-}
-
 // getSeenDrain returns the stored state of the drain of p, unless a record is still open.
 func (p *peer) getSeenDrain() wire.DrainState {
 	if p.hasOpenRecords() {
@@ -71,30 +37,17 @@ func (p *peer) getSeenDrain() wire.DrainState {
 	return p.getLiveRecord().Drain
 }
 
-// checkListedPeers applies a new directory to the channels of drained peers.
-func (m *Machine) checkListedPeers() {
+// storeRemovedPeers records which drained peers a new directory omits. A recovery then knows that their drain was not undone.
+func (m *Machine) storeRemovedPeers() {
 	if m.checkedDirectory.Get() == m.directory {
 		return
 	}
 	m.checkedDirectory.Set(&m.transaction.undo, m.directory)
 	for _, ch := range m.channels {
-		switch _, isListed := m.directory.GetInstance(ch.Peer); {
-		case ch.Retired || ch.Drain == wire.NotDrained: // The peer's removal needs no record.
-		case !isListed:
-			m.storeRemoval(ch)
-		case ch.Drain == wire.DrainedAndRemoved && ch.RemovedOnNode == m.node:
-			if s := ch.peer.session; s != nil {
-				m.closeSession(s, errPeerListedAgain) // Only a Hello carries the state.
-			}
-			m.requestConnection(ch.peer)
+		if _, isListed := m.directory.GetInstance(ch.Peer); !isListed && !ch.Retired && ch.Drain == wire.Drained {
+			m.storeDrainState(ch, wire.DrainedAndRemoved)
 		}
 	}
-}
-
-// wasListedAgain reports whether hello shows that the instance was removed after its current drain.
-func (m *Machine) wasListedAgain(hello *wire.Hello) bool {
-	return m.meta.Draining && hello.SeenDrain == wire.DrainedAndRemoved && m.recovery == nil &&
-		hello.SeenIncarnation == m.meta.Incarnation && hello.SeenPosition.Commit > m.meta.DrainStartedAfter
 }
 
 func hasCarriedCalls(ch *record.ChannelRecord) bool {
@@ -102,15 +55,15 @@ func hasCarriedCalls(ch *record.ChannelRecord) bool {
 }
 
 // isDrainedWithout returns Hello.IsDrained for the peer of ch. A drain that has ended before the two met has not waited for that
-// peer, so the instance can be removed before its Drain arrives. The peer would then wait for its shards for ever.
+// peer, so the instance can be removed before its Drain arrives. The peer would then wait for it after a reboot.
 func (m *Machine) isDrainedWithout(ch *record.ChannelRecord) bool {
-	return m.meta.Draining && m.meta.Shards.Held.IsEmpty() && !hasCarriedCalls(ch) && !m.hasDrainWork()
+	return m.meta.Draining && !hasCarriedCalls(ch) && !m.hasDrainWork()
 }
 
 // storePeerState records what the accepted Hello of s says about the peer, which has checked this instance's Hello.
 func (m *Machine) storePeerState(s *session) {
 	ch := s.channel
-	if listed, _ := m.directory.GetInstance(ch.Peer); s.supportsHandoff() && ch.Service != listed.Service {
+	if listed, _ := m.directory.GetInstance(ch.Peer); ch.Service != listed.Service {
 		m.editChannel(ch)
 		ch.Service = listed.Service
 		m.forceCommit()
@@ -123,7 +76,6 @@ func (m *Machine) storePeerState(s *session) {
 	default:
 		m.storeDrainState(ch, wire.NotDrained)
 	}
-	m.handoff.hasNews = true
 }
 
 // updateRemovalIndexes derives the changes of record.CalleeIndex and record.ShardIndex from those of the transaction.

@@ -1,13 +1,11 @@
 package protocol
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 var errPeerRetired = errors.New("the peer's incarnation was retired")
@@ -74,9 +72,6 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 		if r.awaitsSignal() {
 			m.endRunWait(r) // Select then finds that no signal can arrive.
 		}
-	}
-	if listed, _ := m.directory.GetInstance(ch.Peer); ch.Drain == wire.NotDrained && cmp.Or(ch.Service, listed.Service) == m.self.Service {
-		m.skipLostTicks()
 	}
 	for _, c := range listByKey(m.calls) {
 		if c.Phase == record.PhaseBound && c.Channel == ch.ID {

@@ -121,14 +121,6 @@ func TestCallEditsAreAtomic(t *testing.T) {
 	}
 }
 
-func TestRemovalOnAnotherNodeIsAtomic(t *testing.T) {
-	n := newEditFixture().caller
-	m, ch := n.machine, n.getSession().channel
-	m.editChannel(ch)
-	ch.Drain, ch.RemovedOnNode = wire.DrainedAndRemoved, "previous-node"
-	requireAtomicEdit(t, m, &ch.ChannelRecord, func() record.ChannelRecord { return n.storage.channels[ch.ID] }, func() { m.storeRemoval(ch) })
-}
-
 func TestTimerFiresAgainAfterRollback(t *testing.T) {
 	n, firedCount := newTestPair(ShortHandler).caller, 0
 	n.machine.armTimer(new(timer), time.Millisecond, timerFunc(func(*Machine) { firedCount++ }))

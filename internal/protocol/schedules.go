@@ -10,10 +10,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
 	"github.com/gulmarfreight/callkernel/internal/record"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// This file connects package schedule to the calls and to the handoff of shards.
+// This file connects package schedule to the calls.
 
 const (
 	// tickRetryDelay is the wait of a due tick that cannot fire yet.
@@ -63,7 +62,6 @@ func (m *Machine) RegisterSchedule(declared *Schedule) error {
 func (m *Machine) startSchedules() {
 	m.pruneSchedules()
 	if len(m.schedules.declared) > 0 {
-		m.loadListedShards()
 		m.armScheduleTimer(0)
 	}
 }
@@ -86,60 +84,20 @@ func (m *Machine) armScheduleTimer(delay time.Duration) {
 	m.armTimer(&m.schedules.timer, delay, timerFunc(func(*Machine) {}))
 }
 
-// getScheduleOwner returns the instance to which the directory gives schedule.Shard. In a service without shards, that is
-// the first by name.
-func (m *Machine) getScheduleOwner() string {
-	if owner, isSharded := m.directory.GetOwner(m.self.Service, schedule.Shard); isSharded {
-		return owner
-	}
-	for _, name := range m.directory.ListServiceNames(m.self.Service) {
-		return name
-	}
-	return ""
-}
-
-// loadScheduleOwner reports whether the instance has to claim schedule.Shard for its schedules. Otherwise it meets the
-// owner, whose drain then leaves it the cursors.
-func (m *Machine) loadScheduleOwner() (isOwner bool) {
-	if len(m.schedules.declared) == 0 {
-		return false
-	}
-	owner := m.getScheduleOwner()
-	if owner != m.self.Name && owner != "" && m.getPeer(owner).getLiveChannel() == nil {
-		m.requestConnection(m.getPeer(owner))
-	}
-	return owner == m.self.Name
-}
-
-// listScheduleCursors returns the cursors for the peer of s.
-func (m *Machine) listScheduleCursors(s *session) []wire.ScheduleCursor {
-	if s.channel.Service != m.self.Service {
-		return nil
-	}
-	return schedule.ListCursors(m.meta.Schedules)
-}
-
-func (m *Machine) mergeScheduleCursors(cursors []wire.ScheduleCursor) {
-	if m.saveSchedules(schedule.MergeCursors(m.meta.Schedules, cursors)); m.started.Get() {
-		m.pruneSchedules()
-	}
-}
-
-// skipLostTicks follows the loss of commits in which an instance of the service may have fired ticks.
+// skipLostTicks follows the loss of commits in which the instance may have fired ticks.
 func (m *Machine) skipLostTicks() {
 	state := &m.editMeta().Schedules
 	state.LostThrough = max(state.LostThrough, m.now.Wall)
 }
 
-func (m *Machine) ownsSchedules() bool { return m.meta.Shards.Owned.Contains(schedule.Shard) }
-
-// mayFireTicks is false once only the ticks' own work could keep the instance from releasing schedule.Shard.
-func (m *Machine) mayFireTicks() bool {
-	if m.meta.Draining {
-		return m.hasWorkFromBeforeDrain()
-	}
-	return m.handoff.isScheduleOwner || m.hasShardRuns(schedule.Shard)
+// ownsSchedules is false for an owner that lacks schedule.Shard after an unfinished move, since it also lacks the cursors.
+func (m *Machine) ownsSchedules() bool {
+	_, isSharded := m.directory.GetOwner(m.self.Service, schedule.Shard)
+	return m.directory.GetScheduleOwner(m.self.Service) == m.self.Name && (!isSharded || m.ownsShard(schedule.Shard))
 }
+
+// mayFireTicks is false once only the ticks' own work could keep a drain from ending.
+func (m *Machine) mayFireTicks() bool { return !m.meta.Draining || m.hasWorkFromBeforeDrain() }
 
 func (m *Machine) hasWorkFromBeforeDrain() bool {
 	first := cmp.Or(m.storage.FindFirstEviction(0), math.MaxInt64)
@@ -153,18 +111,6 @@ func (m *Machine) hasWorkFromBeforeDrain() bool {
 		first = min(first, entry.Call)
 	}
 	return first <= m.meta.DrainStartedAfter
-}
-
-// hasOpenTick reports whether the next owner could overlap a call that must not be overlapped.
-func (m *Machine) hasOpenTick() bool { return len(m.listOpenTicks()) > 0 }
-
-func (m *Machine) listOpenTicks() (ids []base.CallID) {
-	for _, s := range m.schedules.declared {
-		if id := s.GetRecord(m.meta.Schedules, m.now.Wall).LastCall; s.Overlap != schedule.AllowOverlap && m.isCallOpen(id) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }
 
 func (m *Machine) isCallOpen(id base.CallID) bool {
@@ -259,7 +205,7 @@ func (m *Machine) getScheduleStats() (list []base.ScheduleStats) {
 	for _, s := range m.schedules.declared {
 		stats := base.ScheduleStats{
 			Name: s.Name, Cron: s.Ticks.Expression, TimeZone: s.Ticks.GetLocation().String(), Method: s.Method.String(),
-			Owner: m.getScheduleOwner(), IsFiring: m.isReady() && m.ownsSchedules() && m.mayFireTicks(),
+			Owner: m.directory.GetScheduleOwner(m.self.Service), IsFiring: m.isReady() && m.ownsSchedules() && m.mayFireTicks(),
 		}
 		if stats.IsFiring {
 			current := s.GetRecord(m.meta.Schedules, m.now.Wall)

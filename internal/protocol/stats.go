@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -57,7 +58,8 @@ func (m *Machine) GetStats() base.Stats {
 		Events:      m.GetEvents(),
 		Methods:     m.getMethodStats(),
 	}
-	stats.OwnedShards, stats.ShardHandoff = m.meta.Shards.Owned.String(), m.describeHandoff()
+	owned := m.getOwnedShards()
+	stats.OwnedShards, stats.ShardHandoff = owned.String(), cmp.Or(m.describeShardConflict(), m.describeUnlistedFormerOwner())
 	stats.FormerOwners = m.listFormerOwnerNames()
 	stats.NextTimerAt, stats.Schedules = m.readNextDueTime().Time(), m.getScheduleStats()
 	for _, c := range m.calls {

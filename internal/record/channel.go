@@ -24,10 +24,10 @@ type ChannelRecord struct {
 	Retired bool
 	// Predecessor is the earlier incarnation of this instance to which the channel belongs, or 0.
 	Predecessor base.Incarnation
-	// Service is the peer's service. It is empty until a session of wire.HandoffVersion.
+	// Service is the peer's service. It is empty until the first session of wire version 3 or later.
 	Service string
 	Drain   wire.DrainState
-	// RemovedOnNode is, with wire.DrainedAndRemoved, the latest node that has run this instance with a directory without the peer.
+	// RemovedOnNode is set only by release b445def9, which let a drained name return.
 	RemovedOnNode string
 	// HasListedRecords says that a finished recovery of this incarnation has read the peer's records of all predecessors. It needs DecisionFormat.
 	HasListedRecords bool

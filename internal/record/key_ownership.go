@@ -1,21 +1,16 @@
 package record
 
 import (
-	"math"
-
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-// OpenRelease is the KeyOwnership.ReleasedAfter of the only instance of a service, which still stores keys of every shard.
-const OpenRelease base.RecordID = math.MaxInt64
-
-// KeyOwnership locates the idempotency keys of shards that have moved between listed instances. A key stays in the database of
+// KeyOwnership locates the idempotency keys of shards that release b445def9 has moved. A key stays in the database of
 // its call. FormerOwners is never changed in place. It needs DecisionFormat.
 type KeyOwnership struct {
 	// Released has every shard that the instance has ever given up.
 	Released directory.ShardSet
-	// ReleasedAfter is the highest record id at the latest release.
+	// ReleasedAfter is the highest record id at the latest release, or the maximum in the only instance of a service.
 	ReleasedAfter base.RecordID
 	FormerOwners  []FormerOwner
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// The entries of CalleeIndex and ShardIndex are functions of the records. They say what keeps a callee from being
-// removed, and a shard from being released.
+// The entries of CalleeIndex and ShardIndex are functions of the records. The former say what keeps a callee from being
+// removed. Only records of release b445def9 have the latter, which are deleted when those records close.
 
 // GetCalleeKey returns the key in CalleeIndex of the done children of method that callee has run. With the zero
 // method, it is that of the unsent calls and pending hooks that may need callee. The hash is part of the storage format.
@@ -51,11 +51,6 @@ func (r *RunRecord) GetShardEntry() Entry {
 type OptionalShard struct {
 	Shard wire.Shard
 	IsSet bool
-}
-
-// GetOriginShard returns CallRecord.OriginShard for the calls and timers that the run makes.
-func (r *RunRecord) GetOriginShard() OptionalShard {
-	return OptionalShard{Shard: r.Shard, IsSet: r.HasShard}
 }
 
 // GetOriginShardKey returns the key in ShardIndex of the calls whose OriginShard is shard.

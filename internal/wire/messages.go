@@ -105,7 +105,7 @@ type Hello struct {
 	StandingCredit Credit
 	// Clock is the sender's monotonic time, or 0. It is set once the sender has had a Hello.
 	Clock time.Duration
-	// IsDrained, which needs Clock, says that the sender has finished a drain, holds no shard, and has never had a call with the receiver.
+	// IsDrained, which needs Clock, says that the sender has finished a drain and has never had a call with the receiver.
 	IsDrained bool
 }
 
@@ -168,7 +168,7 @@ type Status struct {
 	FirstLostSignal uint64
 	// AckNow asks for an Ack without the usual delay.
 	AckNow bool
-	// Progress is the handler's text. In a rejection with CodeWrongShard, it is the instance that has yet to release the shard, if known.
+	// Progress is the handler's text.
 	Progress string
 	Error    *base.Error
 	Response []byte
@@ -226,7 +226,7 @@ type ReportAck struct {
 
 // Drain asks the peer to bind no more calls on this connection.
 type Drain struct {
-	// IsRemoval says that the sender is drained for its removal, holds no shard, and waits for a DrainAck.
+	// IsRemoval says that the sender is drained for its removal, and waits for a DrainAck.
 	IsRemoval bool
 	// Schedules has the cursors of a removal, for a peer of the same service.
 	Schedules []ScheduleCursor

@@ -2,10 +2,9 @@
 //
 // A tick fires once per service because of three invariants (journal/schedules.md):
 //
-//  1. Only the owner of [Shard] fires ticks, and package handoff allows one owner at a time.
+//  1. Only one instance fires ticks, and the lock of the service fixes it.
 //  2. The call of a tick commits together with a cursor that is not before the tick, and no cursor moves back. A gap has its own; see gaps.go.
-//  3. An instance merges the cursors of each previous owner before it becomes the owner. It skips all ticks up to
-//     the present instead if that owner's database is lost.
+//  3. A database that has lost commits skips all ticks up to the present, and an empty one starts there.
 package schedule
 
 import (
@@ -128,33 +127,6 @@ func SetRecord(state record.ScheduleState, changed record.ScheduleRecord) (recor
 		state.Records[index] = changed
 	}
 	return state, true
-}
-
-// ListCursors returns what another instance of the service needs of state.
-func ListCursors(state record.ScheduleState) (cursors []wire.ScheduleCursor) {
-	for _, stored := range state.Records {
-		stored.Through = max(stored.Through, state.LostThrough)
-		cursors = append(cursors, stored.ScheduleCursor)
-	}
-	return cursors
-}
-
-// MergeCursors returns state with each of cursors that is ahead of its own, and whether there is any.
-func MergeCursors(state record.ScheduleState, cursors []wire.ScheduleCursor) (merged record.ScheduleState, isChanged bool) {
-	for _, cursor := range cursors {
-		index, found := findRecord(state, cursor.Name)
-		if !found || isAhead(cursor, state.Records[index].ScheduleCursor) {
-			state, _ = SetRecord(state, record.ScheduleRecord{ScheduleCursor: cursor})
-			isChanged = true
-		}
-	}
-	return state, isChanged
-}
-
-// isAhead prefers the cursor of a declared schedule at the same time, since the other may come from a release that was not firing.
-func isAhead(cursor, other wire.ScheduleCursor) bool {
-	isDeclaredOnly := other.Fingerprint == undeclaredFingerprint && cursor.Fingerprint != undeclaredFingerprint
-	return cursor.Through > other.Through || cursor.Through == other.Through && isDeclaredOnly
 }
 
 // PruneRecords returns state with the records of schedules that are not declared marked as such, or removed if they are old. It

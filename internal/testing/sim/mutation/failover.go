@@ -7,7 +7,7 @@ var failoverMutations = []mutation{
 	{"older_build_runs_migrated_instance", "protocol", "RaiseSchemaVersion",
 		`version > m.meta.SchemaVersion`, `false`},
 	{"submission_runs_where_it_arrives", "node", "Submit",
-		`owner = service.GetOwner(shard)`, `owner = service.GetOwner(directory.GetShard(n.options.Self.Name))`},
+		`directory.GetShard(call.IdempotencyKey)`, `directory.GetShard(n.options.Self.Name)`},
 	{"isolated_leader_keeps_its_instances", "node", "checkLinks",
 		`len(h.brokenLinks) == 0`, `true`},
 }

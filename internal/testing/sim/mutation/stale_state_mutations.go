@@ -8,6 +8,4 @@ var lostWriteMutations = []mutation{
 var rolloutMutations = []mutation{
 	{"old_image_asks_no_other_node", "node", "listPossibleVoters",
 		`return names, len(names) - 1`, `return names, 0`},
-	{"failover_undoes_drain", "protocol", "getPresentedDrain",
-		`p.getLiveRecord().RemovedOnNode != m.node`, `false`},
 }

@@ -8,26 +8,23 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-// HandoffVersion is the first version that has the messages of this file, Hello.SeenDrain and Drain.IsRemoval.
-const HandoffVersion = 3
-
 // DrainState is what an instance has stored of a peer's drain. The numbers are stored and sent.
 type DrainState uint8
 
 // The drain states.
 const (
 	NotDrained DrainState = 0
-	// Drained says that the peer has released its shards, and that nothing was open between the two.
+	// Drained says that the peer has finished its drain, and that nothing was open between the two.
 	Drained DrainState = 1
 	// DrainedAndRemoved says that the peer has left the directory since.
 	DrainedAndRemoved DrainState = 2
 )
 
-// ShardQuery asks for a ShardReport. The sender has committed its claim of shards before.
+// ShardQuery asks for a ShardReport. Only release b445def9 claims shards with it.
 type ShardQuery struct {
 	// Nonce identifies the claim.
 	Nonce uint64
-	// IsKeyQuery, from DecisionVersion on, says that the sender claims nothing, and needs only ShardReport.HasKeys.
+	// IsKeyQuery says that the sender claims nothing, and needs only ShardReport.HasKeys.
 	IsKeyQuery bool
 }
 
@@ -38,9 +35,9 @@ type ShardReport struct {
 	Held directory.ShardSet
 	// Instances lists the instances of that service that the sender has met, and that were neither drained nor retired.
 	Instances []string
-	// Schedules has the cursors of that service, if the sender belongs to it.
+	// Schedules is set only by release b445def9, and is ignored.
 	Schedules []ScheduleCursor
-	// Released, from DecisionVersion on, has the shards that the sender has ever given up. HasKeys says that it still has
+	// Released has the shards that the sender has ever given up. HasKeys says that it still has
 	// idempotency keys from before its latest release.
 	Released directory.ShardSet
 	HasKeys  bool
