@@ -224,7 +224,7 @@ func (k *checker) hasCause(c *call, result event) bool {
 			return true
 		}
 	}
-	if result.Code == codeDeadlock {
+	if result.Code == callkernel.CodeDeadlock {
 		return c.Parent != "" && c.OrderingKey != "" // checkDeadlock looks for the cycle.
 	}
 	if c.Failure == failPermanently {

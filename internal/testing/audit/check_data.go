@@ -53,7 +53,7 @@ func (k *checker) checkUpdateError(c *call) {
 	for _, e := range c.events[callRolledBack] {
 		// The end of the context has no code.
 		isExpected := e.Code == "" || e.Code == callkernel.CodeStopped || c.RollsBack && e.Code == c.getFailureCode() || k.hasFaultCause(e)
-		if e.Code == codeMoved || e.Code == callkernel.CodeDiskFull {
+		if e.Code == callkernel.CodeMoved || e.Code == callkernel.CodeDiskFull {
 			k.observe(getCommitFailurePromise(e.Code), c.Token, !c.has(callRow))
 		}
 		k.observe(exitFailsOnlyItsFunction, c.Token, isExpected)

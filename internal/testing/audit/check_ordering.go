@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/gulmarfreight/callkernel"
 )
 
 // queueID names the calls that are ordered among themselves.
@@ -52,9 +54,9 @@ func (k *checker) isPartOf(c, ancestor *call) bool {
 // checkMethodWaitCycle applies to a call that is behind an ancestor that waits for it through Method.Wait.
 func (k *checker) checkMethodWaitCycle(c *call) {
 	closesCycle := func(holder *call) bool { return c.isDescendantOf(holder) && !k.isPartOf(c, holder) }
-	if result := c.getResult(); k.isRetained(c) && (result.Code == codeDeadlock || !result.State.IsFinal()) &&
+	if result := c.getResult(); k.isRetained(c) && (result.Code == callkernel.CodeDeadlock || !result.State.IsFinal()) &&
 		slices.ContainsFunc(k.queues[c.getQueueID()], closesCycle) {
-		k.observe(methodWaitCycleEnds, c.Token, result.Code == codeDeadlock)
+		k.observe(methodWaitCycleEnds, c.Token, result.Code == callkernel.CodeDeadlock)
 	}
 }
 
@@ -62,7 +64,7 @@ func (k *checker) checkMethodWaitCycle(c *call) {
 // record does not say when the kernel decided, so a wait counts if it can have overlapped the life of c.
 func (k *checker) checkDeadlock(c *call) {
 	result := c.getResult()
-	if result.Code != codeDeadlock {
+	if result.Code != callkernel.CodeDeadlock {
 		return
 	}
 	search := cycleSearch{checker: k, victim: c, end: result.Time, visited: map[*call]bool{}}

@@ -59,7 +59,7 @@ func (k *checker) checkRegisterAccess(e event, hasRow bool) {
 		if k.precedesReplicaLoss(e.Time) {
 			k.observe(replicaLossKeepsCommits, subject, hasRow)
 		}
-	case e.Code == codeCommitUnknown:
+	case e.Code == callkernel.CodeCommitUnknown:
 		k.observe(unknownCommitIsAtomic, subject, e.Stopped)
 	case e.Access.HasFailed:
 		k.observe(getCommitFailurePromise(e.Code), subject, !hasRow)

@@ -84,7 +84,7 @@ func (k *checker) precedesReplicaLoss(at time.Time) bool {
 // getCommitFailurePromise returns the promise that a transaction with the error code committed nothing.
 func getCommitFailurePromise(code callkernel.Code) promise {
 	switch code {
-	case codeMoved:
+	case callkernel.CodeMoved:
 		return movedCommitsNothing
 	case callkernel.CodeDiskFull:
 		return fullDiskCommitsNothing
@@ -94,7 +94,7 @@ func getCommitFailurePromise(code callkernel.Code) promise {
 
 // hasFaultCause reports whether the code of a failed transaction fits its kernel and its node's disk.
 func (k *checker) hasFaultCause(failure event) bool {
-	return failure.Code == codeMoved && failure.Node != "" ||
+	return failure.Code == callkernel.CodeMoved && failure.Node != "" ||
 		failure.Code == callkernel.CodeDiskFull && k.hasFullDiskBetween(failure.getNode(), failure.Time.Add(-maxAccessTimeout), failure.Time)
 }
 

@@ -158,7 +158,7 @@ func listOrderingCases() []violationCase {
 	start := func(token string) event { return event{Kind: attemptStarted, Token: token} }
 	commit := func(token string) event { return event{Kind: callCommitted, Token: token} }
 	root, child := plan{OrderingKey: "k", ChildCount: 2}, planOrderedCall("a/0", "a")
-	deadlock := event{Kind: resultRow, Token: "a/0", State: failed, Code: codeDeadlock}
+	deadlock := event{Kind: resultRow, Token: "a/0", State: failed, Code: callkernel.CodeDeadlock}
 	crossingChild := planOrderedCall("b/0", "b")
 	crossingChild.Plan.OrderingKey = "other"
 	return []violationCase{

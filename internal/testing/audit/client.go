@@ -170,7 +170,7 @@ func (a *application) commitCall(ctx, updateCtx context.Context, p *plan) {
 		}
 		return err
 	})
-	if callkernel.GetCode(err) == codeCommitUnknown {
+	if callkernel.GetCode(err) == callkernel.CodeCommitUnknown {
 		a.record(event{Kind: commitUnknown, Token: p.Token, CallID: id, Stopped: a.isEnding(updateCtx)})
 		return
 	}
@@ -240,13 +240,13 @@ func (a *application) isEnding(ctx context.Context) bool {
 }
 
 func isKernelStopped(err error) bool {
-	return errors.Is(err, callkernel.ErrStopped) || callkernel.GetCode(err) == codeMoved
+	return errors.Is(err, callkernel.ErrStopped) || callkernel.GetCode(err) == callkernel.CodeMoved
 }
 
 // isCommitFailure reports whether a fault, and not the transaction function, ended an Update. The calls and the
 // registers check each of these codes against its cause.
 func isCommitFailure(err error) bool {
-	return isKernelStopped(err) || callkernel.GetCode(err) == codeCommitUnknown || errors.Is(err, callkernel.ErrDiskFull)
+	return isKernelStopped(err) || callkernel.GetCode(err) == callkernel.CodeCommitUnknown || errors.Is(err, callkernel.ErrDiskFull)
 }
 
 func describeStatus(kind eventKind, token string, status callkernel.Status) event {

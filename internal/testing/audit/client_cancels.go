@@ -13,9 +13,8 @@ import (
 const rolledBackValue = "rolled back"
 
 func (a *application) cancelCall(ctx context.Context, p *plan, id callkernel.CallID) {
-	// In the first release, the id of a rolled-back cancel matches the next cancel.
 	if p.RollsBackCancel {
-		if row, _ := a.submitCancel(ctx, p, id, true); row.CancelID != (callkernel.CancelID{}) && !a.IsOldRelease {
+		if row, _ := a.submitCancel(ctx, p, id, true); row.CancelID != (callkernel.CancelID{}) {
 			defer a.probeCancel(ctx, event{Token: p.Token, CancelID: row.CancelID, Value: rolledBackValue})
 		}
 	}
@@ -32,7 +31,7 @@ func (a *application) submitCancel(ctx context.Context, p *plan, id callkernel.C
 	err := a.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		if p.Kind == timerCall {
 			row.Stopped, err = reminder.Cancel(ctx, tx, id)
-		} else if row.CancelID, err = tx.Cancel(ctx, id); err == nil && !a.IsOldRelease {
+		} else if row.CancelID, err = tx.Cancel(ctx, id); err == nil {
 			a.record(event{Kind: cancelIssued, Token: p.Token, CancelID: row.CancelID})
 		}
 		if err := errors.Join(err, a.insertRow(ctx, tx, row)); err != nil || !rollsBack {

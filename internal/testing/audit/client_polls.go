@@ -56,7 +56,7 @@ func (a *application) readCall(ctx context.Context, p *plan, id callkernel.CallI
 func (a *application) waitForResult(ctx context.Context, p *plan, id callkernel.CallID) error {
 	response, err := methods[p.Kind].Wait(ctx, a.kernel, id)
 	for _, cause := range []error{
-		context.DeadlineExceeded, callkernel.ErrStopped, &callkernel.Error{Code: codeMoved},
+		context.DeadlineExceeded, callkernel.ErrStopped, &callkernel.Error{Code: callkernel.CodeMoved},
 		callkernel.ErrInDoubt, callkernel.ErrExpired,
 	} {
 		if errors.Is(err, cause) {

@@ -55,7 +55,7 @@ func (c *cluster) buildWithSteppingClock(ctx context.Context) error {
 }
 
 // buildOldRelease compiles the current source of this package against the library at c.oldRevision.
-// current_release.go and optional_key.go have the names that b70e4a4 lacks. Earlier releases lack more, and cannot be built.
+// current_release.go has the names that b445def9 lacks.
 func (c *cluster) buildOldRelease(ctx context.Context) error {
 	output, err := runCommand(ctx, "git", "rev-parse", "--show-toplevel")
 	if err != nil {
@@ -70,10 +70,6 @@ func (c *cluster) buildOldRelease(ctx context.Context) error {
 	if err := errors.Join(err, os.RemoveAll(target), os.CopyFS(target, os.DirFS(filepath.Join(root, packagePath)))); err != nil {
 		return err
 	}
-	tags := "oldrelease"
-	if _, err := runCommand(ctx, "git", "-C", root, "grep", "-q", "^func WithOptionalRoutingKey", c.oldRevision, "--", "*.go"); err != nil {
-		tags += ",nooptionalkey"
-	}
-	_, err = runCommand(ctx, "go", "build", "-C", oldRoot, "-trimpath", "-tags", tags, "-o", c.executables.old, modulePath+"/"+packagePath)
+	_, err = runCommand(ctx, "go", "build", "-C", oldRoot, "-trimpath", "-tags", "oldrelease", "-o", c.executables.old, modulePath+"/"+packagePath)
 	return err
 }

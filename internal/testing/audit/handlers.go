@@ -17,11 +17,6 @@ const (
 	serviceName                  = "ledger"
 	codeDeclined callkernel.Code = "declined"
 	codeBusy     callkernel.Code = "busy"
-	// codeDeadlock is callkernel.CodeDeadlock, which the first release lacks.
-	codeDeadlock callkernel.Code = "deadlock"
-	// These are CodeMoved and CodeCommitUnknown, which the releases without replication lack.
-	codeMoved         callkernel.Code = "moved"
-	codeCommitUnknown callkernel.Code = "commit_unknown"
 
 	maxAttempts      = 4
 	concurrencyLimit = 2
@@ -60,9 +55,12 @@ func (a *application) registerHandlers() {
 	})
 }
 
+// optionalKey lets the audit make calls without a routing key.
+var optionalKey = callkernel.WithOptionalRoutingKey()
+
 // failFunction makes a transaction function fail as mode says.
 func (a *application) failFunction(mode exitMode, token string) error {
-	if mode == exitByGoexit && !a.IsOldRelease { // It stops the kernel of the first release.
+	if mode == exitByGoexit {
 		a.record(event{Kind: functionExited})
 		runtime.Goexit()
 	}
@@ -196,11 +194,11 @@ func (a *application) runChildren(ctx context.Context, run *callkernel.Run, pare
 	}
 	// In reverse, so that the awaited child can be behind a sibling with its ordering key.
 	for index, child := range slices.Backward(children) {
-		if parent.UsesMethodWait && !a.IsOldRelease { // Earlier releases detect no cycle through it.
+		if parent.UsesMethodWait {
 			_, _ = methods[parent.planChild(index).Kind].Wait(ctx, a.kernel, child.ID()) // Child.Wait returns the outcome again.
 		}
 		response, err := child.Wait(ctx)
-		if err != nil && callkernel.GetCode(err) != codeDeadlock {
+		if err != nil && callkernel.GetCode(err) != callkernel.CodeDeadlock {
 			return err
 		}
 		a.record(event{Kind: waitReturned, Token: parent.planChild(index).Token, Value: response}.withError(err))

@@ -33,9 +33,6 @@ const (
 	cancelsSuffix, rowsSuffix, statsSuffix = ".cancels.json", ".rows.json", ".stats.json"
 )
 
-// errReplicasNeeded stands for callkernel.ErrReplicasNeeded, which an old release lacks.
-var errReplicasNeeded = errors.New("the disk has to be kept")
-
 // manifest configures one process of an instance.
 type manifest struct {
 	Name          string
@@ -90,8 +87,8 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	} else {
 		err = a.runKernel(ctx, directory)
 	}
-	if callkernel.GetCode(err) == "replicas_needed" {
-		return errors.Join(errReplicasNeeded, err)
+	if errors.Is(err, callkernel.ErrReplicasNeeded) {
+		return err
 	}
 	if err == nil || errors.Is(err, context.Canceled) {
 		return nil
@@ -110,7 +107,7 @@ func (a *application) runKernel(ctx context.Context, directory *callkernel.Direc
 	}
 	a.record(event{Kind: nodeOpened})
 	go a.reportKernelStats(context.WithoutCancel(ctx))
-	if err = a.serve(ctx); ctx.Err() != nil && callkernel.GetCode(err) == codeCommitUnknown {
+	if err = a.serve(ctx); ctx.Err() != nil && callkernel.GetCode(err) == callkernel.CodeCommitUnknown {
 		err = nil // The signal to stop ended a commit that had no majority.
 	}
 	return errors.Join(err, a.kernel.Shutdown(context.WithoutCancel(ctx)))

@@ -18,6 +18,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/gulmarfreight/callkernel"
 )
 
 // topology is the way in which the audited service is deployed.
@@ -77,7 +79,7 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
-		if errors.Is(err, errReplicasNeeded) {
+		if errors.Is(err, callkernel.ErrReplicasNeeded) {
 			os.Exit(exitCodeReplicasNeeded)
 		}
 		os.Exit(1)

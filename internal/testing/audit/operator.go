@@ -83,15 +83,14 @@ func (c *cluster) recoverInstance(ctx context.Context, n *node, keptRows []event
 		output, err := runCommand(ctx, c.getPath("callkernel"), "recover", "--json", "--database", n.DatabasePath,
 			"--directory", n.DirectoryPath, "--ca", n.TLS.CAFile, "--cert", n.TLS.CertFile)
 		var report callkernel.RecoveryReport
-		var periods struct{ Unaccounted []struct{ Peer string } } // An old release's report lacks this field.
-		if decodeErr := errors.Join(json.Unmarshal(output, &report), json.Unmarshal(output, &periods)); decodeErr != nil {
+		if decodeErr := json.Unmarshal(output, &report); decodeErr != nil {
 			return errors.Join(err, decodeErr)
 		}
 		exit, hasExited := errors.AsType[*exec.ExitError](err)
 		isComplete = !hasExited || exit.ExitCode() != exitCodeUnreachable
 		// The command fails if a peer cannot account for a period. In this run, only one that has lost a disk itself may say so.
-		isExplained := len(periods.Unaccounted) > 0
-		for _, period := range periods.Unaccounted {
+		isExplained := len(report.Unaccounted) > 0
+		for _, period := range report.Unaccounted {
 			isExplained = isExplained && mayHaveLostSharedCalls(c.history.getEvents(), period.Peer, keptRows)
 		}
 		if isComplete && err != nil && !isExplained {
