@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,7 +35,7 @@ func TestQuickstartRunsInAnotherModule(t *testing.T) {
 		command.Dir = moduleDirectory
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		return string(output)
+		return regexp.MustCompile(`(?m)^.* INFO (group is formed|replica leads|replica is confirmed) .*\n`).ReplaceAllString(string(output), "")
 	}
 	runCommand("go", "build", "-buildvcs=false", "-o", "quickstart")
 	require.Equal(t, "charged 2500 cents, receipt 1\n", runCommand("./quickstart"))

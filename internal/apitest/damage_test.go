@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,17 +20,15 @@ import (
 
 // damageFixture is a database with finished calls, pending calls and the service's rows.
 type damageFixture struct {
-	// files is indexed by the suffix of the file name.
-	files                   map[string][]byte
-	doneIDs, pendingIDs     []callkernel.CallID
-	walBytes, databaseBytes int
+	files               kerneltest.DiskSnapshot
+	doneIDs, pendingIDs []callkernel.CallID
 }
 
 const damageCallCount = 60
 
 // newDamageFixture copies the files of a stopped instance, or of an idle one as a kill would leave them.
 func newDamageFixture(t *testing.T, node *kerneltest.Node, isKilled bool) *damageFixture {
-	f := &damageFixture{files: map[string][]byte{}}
+	f := &damageFixture{}
 	startNode(node, handleCharge)
 	f.doneIDs = callRange(node, charge, damageCallCount)
 	requireAllDone(t, node, charge, f.doneIDs)
@@ -39,24 +39,19 @@ func newDamageFixture(t *testing.T, node *kerneltest.Node, isKilled bool) *damag
 	if !isKilled {
 		node.Stop()
 	}
-	for _, suffix := range []string{"", "-wal"} {
-		f.files[suffix], _ = os.ReadFile(node.Config.Path + suffix) // A stopped instance has no WAL.
-	}
+	f.files = node.TakeDiskSnapshot()
 	node.Stop()
-	f.databaseBytes, f.walBytes = len(f.files[""]), len(bytes.TrimRight(f.files["-wal"], "\x00"))
-	require.Equal(t, isKilled, f.walBytes > 0)
+	require.Equal(t, isKilled, len(f.files[node.Config.Path+"-wal"]) > 0)
 	return f
 }
 
-// restoreWithFlip overwrites the files in place, which keeps their identity.
-func (f *damageFixture) restoreWithFlip(t *testing.T, path, flippedSuffix string, bitIndex int) {
-	for suffix, content := range f.files {
-		if suffix == flippedSuffix {
-			content = bytes.Clone(content)
-			content[bitIndex/8] ^= 1 << (bitIndex % 8)
-		}
-		require.NoError(t, os.WriteFile(path+suffix, content, 0o600))
-	}
+// restoreWithFlip rolls the node's disk back, with one inverted bit in the file at path. It returns the index of that bit.
+func (f *damageFixture) restoreWithFlip(node *kerneltest.Node, path string, random *rand.Rand) int {
+	files, bitIndex := maps.Clone(f.files), random.IntN(8*len(bytes.TrimRight(f.files[path], "\x00")))
+	files[path] = bytes.Clone(files[path])
+	files[path][bitIndex/8] ^= 1 << (bitIndex % 8)
+	node.RollBackDisk(files)
+	return bitIndex
 }
 
 // readEverything fails the test on a wrong value, and returns the first error.
@@ -111,7 +106,7 @@ func TestRandomBitFlipsGiveNoWrongValue(t *testing.T) {
 	for index, test := range []struct {
 		isKilled bool
 		suffix   string
-	}{{false, ""}, {false, ""}, {true, ""}, {true, "-wal"}} {
+	}{{false, ""}, {false, ""}, {true, ""}, {true, "-wal"}, {true, ".replicas/log-1"}} {
 		t.Run(fmt.Sprintf("killed=%t,suffix=%s", test.isKilled, test.suffix), func(t *testing.T) {
 			_, nodes := newCluster(t, "payments-1", "booking-1")
 			node, random := nodes[0], rand.New(rand.NewPCG(uint64(index), 0))
@@ -123,8 +118,7 @@ func TestRandomBitFlipsGiveNoWrongValue(t *testing.T) {
 			nodes[1].Stop()
 			fixture, detectedCount := newDamageFixture(t, node, test.isKilled), 0
 			for range flipCount {
-				bitIndex := random.IntN(8 * map[string]int{"": fixture.databaseBytes, "-wal": fixture.walBytes}[test.suffix])
-				fixture.restoreWithFlip(t, node.Config.Path, test.suffix, bitIndex)
+				bitIndex := fixture.restoreWithFlip(node, node.Config.Path+test.suffix, random)
 				// Each flip needs several syncs, so it gets its own timeout.
 				ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
 				node.Cluster.Context = ctx
@@ -134,8 +128,10 @@ func TestRandomBitFlipsGiveNoWrongValue(t *testing.T) {
 					detectedCount++
 				}
 			}
-			t.Logf("%d of %d flips were reported as corrupt; the others hit bytes that nothing read", detectedCount, flipCount)
-			require.Positive(t, detectedCount)
+			t.Logf("%d of %d flips were reported as corrupt; the others were repaired, or hit bytes that nothing read", detectedCount, flipCount)
+			if !test.isKilled || strings.Contains(test.suffix, "log") { // After a kill, the log rewrites every page of so young a database.
+				require.Positive(t, detectedCount)
+			}
 		})
 	}
 }

@@ -22,18 +22,18 @@ func openAsOtherProgram(t *testing.T, node *kerneltest.Node, query string) *sql.
 	return db
 }
 
-func TestWriteLockOfOtherProgramCostsNoAttempt(t *testing.T) {
-	blocker := newLatch()
-	noRetry := callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1})
-	_, caller, callee := startPair(t, handleLong(charge, blocker.blockAttempt, noRetry))
-	id := kerneltest.Call(caller, charge, 1)
-	receiveValue(t, blocker.arrivals)
-	other := openAsOtherProgram(t, callee, "BEGIN IMMEDIATE")
-	blocker.release()
-	kerneltest.WaitUntil(t, "failed commit", func() bool { return callee.GetStats().Events["batch_rolled_back"] > 0 })
-	require.NoError(t, other.Close())
-	requireDone(t, caller, charge, id, 1)
-	require.Equal(t, []int{1}, listEffects(t, callee, "charge"))
+func TestWriteOfOtherProgramToRunningSingleCopyIsRefused(t *testing.T) {
+	_, node := startSingleNode(t, handleCharge)
+	completeCall(t, node, charge, 1)
+	other := openAsOtherProgram(t, node, "PRAGMA busy_timeout = 0")
+	other.SetMaxOpenConns(1)
+	_, err := other.ExecContext(t.Context(), "UPDATE effects SET value = 2")
+	require.ErrorContains(t, err, "SQLITE_BUSY")
+	var value int
+	require.NoError(t, other.QueryRowContext(t.Context(), "SELECT value FROM effects WHERE kind = 'charge'").Scan(&value))
+	require.Equal(t, 1, value)
+	completeCall(t, node, charge, 3)
+	require.Equal(t, []int{1, 3}, listEffects(t, node, "charge"))
 }
 
 func TestKeysStayDistinctInUTF16Database(t *testing.T) {

@@ -223,13 +223,13 @@ func TestFailedSetupGivesInstanceToAnotherNode(t *testing.T) {
 	s.waitUntil("the node runs its instance", func() bool { return len(s.nodes[0].ListKernels()) > 0 })
 }
 
-func TestSingleNodeNeedsNoLog(t *testing.T) {
+func TestSingleNodeCommitsThroughItsLog(t *testing.T) {
 	s := newNodeService(t, 1, callkernel.Service{})
 	k, err := s.startNode(0).GetKernel(s.ctx)
 	require.NoError(t, err)
 	assert.Equal(t, filepath.Join(s.configs[0].DataDirectory, "payments-0.db"), k.Config().Path)
 	assert.Equal(t, 1, s.chargeAmount(0, "key", 1))
-	assert.Zero(t, s.nodes[0].GetStats().Syncs)
+	assert.Positive(t, s.nodes[0].GetStats().Syncs)
 	_, err = callkernel.OpenNode(s.ctx, s.configs[0])
 	require.ErrorIs(t, err, callkernel.ErrDatabaseLocked)
 }

@@ -201,7 +201,6 @@ func TestSingleCopyBecomesReplicatedAndThenMovable(t *testing.T) {
 	s := newOpenService(t, callkernel.Service{Replicas: 1})
 	s.startKernels(0, 1, 2)
 	require.NoError(t, s.kernels[0].Update(s.ctx, insertCharge))
-	assert.NoFileExists(t, s.getConfig(0).Path+".replicas/log-0")
 	directory := s.configs[0].Directory
 	require.NoError(t, directory.ReplaceWithServices(nil, directory.ListInstances()...))
 	require.NoError(t, s.kernels[1].Shutdown(s.ctx))

@@ -11,16 +11,15 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-// backUpDatabase returns a function that stops the node and overwrites its database file, in place,
-// with the current content.
+// backUpDatabase returns a function that stops the node and rolls its disk back to the current content.
 func backUpDatabase(t *testing.T, node *kerneltest.Node) (restore func()) {
+	t.Helper()
 	node.Stop()
-	content := readDatabaseFile(t, node)
+	snapshot := node.TakeDiskSnapshot()
 	node.Start()
 	return func() {
 		node.Stop()
-		require.NoError(t, os.RemoveAll(node.Config.Path+"-wal"))
-		require.NoError(t, os.WriteFile(node.Config.Path, content, 0o600))
+		node.RollBackDisk(snapshot)
 	}
 }
 

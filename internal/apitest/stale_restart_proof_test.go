@@ -1,6 +1,7 @@
 package apitest_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,9 @@ func newProofHost() *proofHost {
 func (h *proofHost) openProof(name, _ string) (base.RestartProof, error) {
 	if h.proofs[name] == nil {
 		h.proofs[name] = &memoryProof{host: h}
+		if !strings.Contains(name, " ") { // It is the proof of the node's log, which remainingStores does not limit.
+			h.proofs[name].host = newProofHost()
+		}
 	}
 	return h.proofs[name], nil
 }

@@ -83,23 +83,24 @@ func TestHandshakeOnFullDiskBacksOff(t *testing.T) {
 	requireDone(t, node, charge, id, 1)
 }
 
-func TestFailedSyncStopsKernelAndSendsNothing(t *testing.T) {
+func TestFailedSyncConfirmsAndSendsNothing(t *testing.T) {
 	ctx, caller, callee := startPair(t, handleCharge)
 	completeCall(t, caller, charge, 1)
-	var repair func()
-	require.ErrorIs(t, caller.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		repair = injectDiskFault(t, &failingDisks, caller)
+	logDirectory, err := filepath.EvalSymlinks(caller.Config.Path + ".replicas")
+	require.NoError(t, err)
+	updateCtx, cancel := context.WithCancel(ctx)
+	require.ErrorIs(t, caller.Kernel.Update(updateCtx, func(ctx context.Context, tx *callkernel.Tx) error {
+		failingDisks.Store(logDirectory, syscall.EIO)
 		_, err := charge.Call(ctx, tx, 2)
+		time.AfterFunc(100*time.Millisecond, cancel)
 		return errors.Join(err, insertEffect(ctx, tx, "booking", 2))
 	}), callkernel.ErrSyncFailed)
-	receiveValue(t, caller.Kernel.Done())
-	require.ErrorIs(t, caller.Kernel.Err(), callkernel.ErrSyncFailed)
-	require.ErrorIs(t, caller.Kernel.Shutdown(ctx), callkernel.ErrSyncFailed)
+	require.Contains(t, caller.GetStats().Node.Replicas[0].Problem, "The replication log cannot be written")
 	require.Equal(t, []int{1}, listEffects(t, callee, "charge"))
 
-	// The transaction may have survived, but only as a whole.
-	repair()
-	caller.Start()
+	// The node writes the batch again, so the transaction commits as a whole.
+	failingDisks.Delete(logDirectory)
 	require.NoError(t, caller.Kernel.Drain(ctx))
-	require.Equal(t, listEffects(t, caller, "booking"), listEffects(t, callee, "charge")[1:])
+	require.Equal(t, []int{2}, listEffects(t, caller, "booking"))
+	require.Equal(t, []int{1, 2}, listEffects(t, callee, "charge"))
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -77,10 +78,11 @@ func (i *Inspector) describeFile() (base.Stats, error) {
 	}
 	stats.Storage.DatabaseBytes = info.Size()
 	identity, err := database.GetFileIdentity(i.options.Path)
+	isReplica := strings.HasPrefix(i.meta.FileIdentity, record.GroupIdentityPrefix) && i.meta.FileIdentity != record.ForcedFileIdentity
 	switch {
 	case i.meta.Fence != "":
 		stats.Mode = base.ModeFenced
-	case i.meta.FileIdentity != identity:
+	case i.meta.FileIdentity != identity && !isReplica:
 		stats.Mode = base.ModeQuarantined
 	case !i.meta.Confirmed:
 		stats.Mode = base.ModeUnconfirmed

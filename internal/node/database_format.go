@@ -21,6 +21,9 @@ func (n *Node) hasFormat(version int) bool { return n.record.DatabaseFormat >= v
 // raiseDatabaseFormat writes this release's format into the record once every node that is not dead has reported it. An
 // earlier release drops that field, so its digest would differ from then on.
 func (n *Node) raiseDatabaseFormat() {
+	if n.isRecovering { // The CLI that recovers a database can be of a later release than its service.
+		return
+	}
 	if n.record.Deployment != 0 && !n.hasFormat(record.FormatVersion) && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
 		!slices.ContainsFunc(n.members.listMembers(responseTimeout), mayHaveOlderFormat) && !n.hasLiveNode(mayHaveOlderFormat) && !n.needsDeadNodes() {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: record.FormatVersion}))

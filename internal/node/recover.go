@@ -34,6 +34,43 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 	return report, errors.Join(err, n.close())
 }
 
+// requireLeader waits up to recovery.Timeout for the instance to have a leader, and for this node to have its data. With recovery.Force,
+// it then forces the instance to continue here.
+func (n *Node) requireLeader(ctx context.Context, instance string, recovery base.RecoverOptions) error {
+	timeout := recovery.Timeout
+	if n.getService().Replicas == 1 { // Its election needs no other node, and a forced replica could not be confirmed.
+		timeout = max(timeout, electionWait)
+	}
+	var failure error
+	if n.waitForReplica(ctx, instance, timeout, func() bool {
+		status := n.statuses[instance]
+		failure = n.getReplicaFailure(instance)
+		return failure != nil || status.HasQuorum && status.HasData && status.AppliedIndex > 0
+	}) || ctx.Err() != nil {
+		return cmp.Or(ctx.Err(), failure)
+	}
+	if !recovery.Force {
+		return base.Errorf(base.CodeInvalidArgument, "instance %s has no leader after %v, and other replicas may have later commits. Start their nodes; "+
+			"if they are lost for good, --force (RecoverOptions.Force) continues from this replica%s", instance, timeout, n.describeProblem())
+	}
+	return n.forceInstance(ctx, instance)
+}
+
+// waitForReplica returns true once isSatisfied does, or false after timeout. The timeout restarts while the replica of instance waits
+// only for this node's disk, as during the verification of a large database.
+func (n *Node) waitForReplica(ctx context.Context, instance string, timeout time.Duration, isSatisfied func() bool) (hasSucceeded bool) {
+	for isOpening := true; isOpening && !hasSucceeded && ctx.Err() == nil && n.lifetime.Err() == nil; {
+		n.waitAtMost(ctx, timeout, func() bool {
+			status := n.statuses[instance]
+			isElectingItself := n.getReplicaCount() == 1 && len(status.Members) == 1 && status.IsVoter && status.HasData && !status.HasQuorum &&
+				!status.IsUnconfirmedSoleVoter && !status.HasLocalFault
+			hasSucceeded, isOpening = isSatisfied(), status.IsOpening || isElectingItself
+			return hasSucceeded
+		})
+	}
+	return hasSucceeded
+}
+
 // isRecoveringWithoutLog reports whether Recover has opened a file of which other nodes may have a group.
 func (n *Node) isRecoveringWithoutLog() bool {
 	return n.isRecovering && n.replicas == nil && n.getService().Replicas > 1
@@ -116,22 +153,19 @@ func (n *Node) runRecovery(ctx context.Context, recovered *instance, recovery ba
 	var options engine.Options
 	var failure error
 	timeout := recovery.Timeout + electionWait
-	waitCtx, cancel := base.WithTimeout(ctx, n.scheduler, timeout)
-	defer cancel()
-	err := n.waitUntil(waitCtx, &n.waiters, func() (isDone bool) {
+	if !n.waitForReplica(ctx, recovered.name, timeout, func() (isDone bool) {
 		if recovered.engine != nil {
 			recovered.stopForRecovery()
 		} else if failure = n.getReplicaFailure(recovered.name); failure == nil {
 			options, isDone = n.acquireDatabase(recovered)
 		}
 		return isDone || failure != nil
-	})
-	if err != nil && waitCtx.Err() != nil && ctx.Err() == nil {
-		err = base.Errorf(base.CodeMoved, "node %s could not write instance %s within %v%s",
-			n.options.Self.Name, recovered.name, timeout, n.describeProblem())
+	}) {
+		failure = cmp.Or(ctx.Err(), n.Err(), error(base.Errorf(base.CodeMoved, "node %s could not write instance %s within %v%s",
+			n.options.Self.Name, recovered.name, timeout, n.describeProblem())))
 	}
-	if err = cmp.Or(err, failure); err != nil {
-		return base.RecoveryReport{}, err
+	if failure != nil {
+		return base.RecoveryReport{}, failure
 	}
 	options.Recovery = &recovery
 	if options.Leadership == nil {

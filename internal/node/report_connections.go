@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/mux"
 )
@@ -62,7 +63,9 @@ func (t *memberTable) maintainConnections() {
 	maps.DeleteFunc(t.foreignTargets, func(target string, _ bool) bool { return !slices.Contains(targets, target) })
 	hasDNS, dialsAll := n.getService().DNS != "", n.getService().Instances > 0 || n.isRecordChooser() || n.options.IsObserver ||
 		n.isRecoveringWithoutLog()
-	isDialed := func(name string) bool { return dialsAll || n.targets.neighbors[name] }
+	isDialed := func(name string) bool { // Single copies have no neighbors, and get the deployment id from the first nodes.
+		return dialsAll || n.targets.neighbors[name] || n.record.Deployment == 0 && slices.Contains(targets[:min(len(targets), directory.DefaultReplicas)], name)
+	}
 	for _, node := range n.record.Nodes { // A node that the directory or DNS omits can still hold replicas.
 		switch {
 		case node.Name == n.options.Self.Name || node.State == membership.Dead || !isDialed(node.Name) || n.isListed(node):

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
@@ -22,7 +23,11 @@ func (o *operator) runClone(source *backup) error {
 	if len(informed) == 0 {
 		target.HandleFence = target.Stop
 	}
-	clone, hasTakenOver := o.newClone(source), false
+	files, err := o.ExtractDatabase(source.files)
+	if err != nil {
+		return err
+	}
+	clone, hasTakenOver := o.newClone(target, files), false
 	clone.onAvailable = func() { hasTakenOver = true }
 	if err := o.runBesideOriginal(clone); err != nil {
 		return err
@@ -43,11 +48,11 @@ func (o *operator) runClone(source *backup) error {
 	return nil
 }
 
-func (o *operator) newClone(source *backup) *node {
+func (o *operator) newClone(original *node, files disk.Snapshot) *node {
 	clone := &node{simulation: o.simulation}
-	clone.Instance = source.target.NewClone(clone.newApplication(source.target.Name))
-	clone.FileIdentity, clone.Clock, clone.HandleFence = o.drawFileIdentity(), source.target.Clock, clone.Stop
-	clone.Disk.RestoreSnapshot(source.files)
+	clone.Instance = original.NewClone(clone.newApplication(original.Name))
+	clone.FileIdentity, clone.Clock, clone.HandleFence = o.drawFileIdentity(), original.Clock, clone.Stop
+	clone.Disk.RestoreSnapshot(files)
 	return clone
 }
 

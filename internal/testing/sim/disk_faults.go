@@ -157,7 +157,11 @@ func (o *operator) restoreAsCopy(source *backup) (err error) {
 	if loss.requiredObjectors, err = o.listInformedPeers(source); err != nil {
 		return err
 	}
-	return o.replaceFiles(source, source.files)
+	files, err := o.ExtractDatabase(source.files)
+	if err != nil {
+		return err
+	}
+	return o.replaceFiles(source, files)
 }
 
 // emptyDisk has no case within the limit, because an empty database has nothing to execute again.
@@ -188,6 +192,11 @@ func (o *operator) moveDatabase(source *backup) error {
 	o.announceFault(source.target, "disk_moved")
 	o.clearObjectors()
 	source.target.Kill()
+	files, err := o.ExtractDatabase(source.target.Disk.TakeSnapshot())
+	if err != nil {
+		return err
+	}
+	source.target.Disk.RestoreSnapshot(files)
 	source.target.FileIdentity = o.drawFileIdentity()
 	if target := source.target; target.HandleFence == nil {
 		o.moves = append(o.moves, backup{target: target, takenAt: base.NewWallTime(o.getTrueTime())})
