@@ -54,9 +54,12 @@ func WithOptionalRoutingKey() MethodOption { return optionalRoutingKeyOption{} }
 // RetryPolicy says how errors of a handler or hook are retried. The backoff doubles with each
 // error, and a random part of up to half is subtracted. A zero field selects its default.
 type RetryPolicy struct {
-	// MaxAttempts is the number of consecutive errors after which the call fails. A new step resets
-	// the count, and attempts that a crash, a shutdown or a suspension ended do not count. Hooks and
-	// compensations have no limit. Default: 12, which with the default delays takes about a minute.
+	// MaxAttempts is the number of consecutive errors after which a step returns its error, or the call fails. A new step resets
+	// the count, and attempts that a crash, a shutdown or a suspension ended do not count. With it, a handler that keeps
+	// killing its process fails with [ErrProcessCrashed]. Hooks and compensations have no limit.
+	//
+	// By default, steps and child calls have no limit either, and their run is reported as suspended after 12 errors.
+	// Any other call fails after 12 errors outside steps, which with the default delays takes about a minute.
 	MaxAttempts int
 	// InitialBackoff is the delay after the first error. Default: 50 ms.
 	InitialBackoff time.Duration

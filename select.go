@@ -25,7 +25,7 @@ type Case interface {
 // finished, so [Child.Wait] returns its result at once.
 //
 // The run holds no concurrency slot meanwhile. If it waits for a signal for 5 seconds, or as described at [Run.Sleep],
-// Select returns [ErrAttemptEnded] and the run waits on disk. A new attempt starts when the wait is over.
+// Select ends the handler's goroutine and the run waits on disk. A new attempt starts when the wait is over.
 // A wait whose ctx has a deadline keeps its goroutine instead, so prefer [After].
 func (r *Run) Select(ctx context.Context, name string, cases ...Case) (index int, err error) {
 	waitCases, err := collectCases(cases)

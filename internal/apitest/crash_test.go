@@ -29,6 +29,9 @@ var longCallDuration = flag.Duration("long-call", 2*time.Second, "duration of th
 // crashingRequest makes the handlers and hooks of the crashing programs kill their process.
 const crashingRequest = 7
 
+// explicitMaxAttempts lets crashes fail a call.
+var explicitMaxAttempts = callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 12})
+
 // programs holds the registrations of child processes.
 var programs = map[string]registration{
 	"caller": recordResults,
@@ -47,7 +50,7 @@ var programs = map[string]registration{
 	}),
 	"crashing HandleTx": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
-		charge.HandleTx(k, applyCrashingCharge)
+		charge.HandleTx(k, applyCrashingCharge, explicitMaxAttempts)
 	},
 	"crashing Handle": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
@@ -57,7 +60,13 @@ var programs = map[string]registration{
 				process.KillSelf()
 			}
 			return nil
+		}, explicitMaxAttempts)(k)
+	},
+	"crashing by default": func(k *callkernel.Kernel) {
+		handleLong(refund, func(ctx context.Context, _ *callkernel.Run, _ int) error {
+			return waitForMethodStats(ctx, k, func(method callkernel.MethodStats) bool { return method.SuspendedRuns > 0 })
 		})(k)
+		charge.HandleTx(k, applyCrashingCharge)
 	},
 	"crashing CommitFunc": func(k *callkernel.Kernel) {
 		refund.Handle(k, refundSlowly)
@@ -65,10 +74,12 @@ var programs = map[string]registration{
 			return func(ctx context.Context, tx *callkernel.Tx) (int, error) {
 				return applyCrashingCharge(ctx, tx, request)
 			}, nil
-		})
+		}, explicitMaxAttempts)
 	},
 	"crashing hook": func(k *callkernel.Kernel) {
-		handleLong(refund, func(ctx context.Context, _ *callkernel.Run, _ int) error { return waitForFailingHook(ctx, k) })(k)
+		handleLong(refund, func(ctx context.Context, _ *callkernel.Run, _ int) error {
+			return waitForMethodStats(ctx, k, func(method callkernel.MethodStats) bool { return method.FailingHooks > 0 })
+		})(k)
 		reminder.OnFire(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.TimerID, payload int) error {
 			_, err := applyCrashingCharge(ctx, tx, payload)
 			return err
@@ -89,10 +100,10 @@ func refundSlowly(_ context.Context, _ *callkernel.Run, request int) (intCommit,
 	return func(context.Context, *callkernel.Tx) (int, error) { return 2 * request, nil }, nil
 }
 
-func waitForFailingHook(ctx context.Context, k *callkernel.Kernel) error {
+func waitForMethodStats(ctx context.Context, k *callkernel.Kernel, matches func(callkernel.MethodStats) bool) error {
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		stats, err := k.GetStats(ctx)
-		if err != nil || slices.ContainsFunc(stats.Methods, func(method callkernel.MethodStats) bool { return method.FailingHooks > 0 }) {
+		if err != nil || slices.ContainsFunc(stats.Methods, matches) {
 			return err
 		}
 	}
@@ -182,6 +193,17 @@ func TestHandlerThatKillsItsProcessFailsAlone(t *testing.T) {
 			require.ElementsMatch(t, expected, listEffects(t, callee, "charge"))
 		})
 	}
+}
+
+func TestHandlerThatKillsItsProcessIsSuspendedByDefault(t *testing.T) {
+	caller, callee := startCallerOfProcess(t)
+	chargeID, observerID := kerneltest.Call(caller, charge, crashingRequest), kerneltest.Call(caller, refund, 1)
+	require.Positive(t, superviseUntil(t, callee, processSpec{Program: "crashing by default"}, areFinal(caller, observerID)))
+	requireDone(t, caller, refund, observerID, 1)
+	require.False(t, caller.GetStatus(chargeID).State.IsFinal())
+
+	startNode(callee, handleCharge)
+	requireDone(t, caller, charge, chargeID, crashingRequest)
 }
 
 func TestHookThatKillsItsProcessIsSuspended(t *testing.T) {

@@ -207,7 +207,7 @@ func TestRedriveIsSuspendedIfFailedChildWithEffectsChangesItsMethod(t *testing.T
 
 func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
 	t.Parallel()
-	for name, hasAbortHook := range map[string]bool{"replayed steps": false, "steps that OnAbort undoes": true} {
+	for name, hasAbortHook := range map[string]bool{"steps that stand": false, "steps that OnAbort undoes": true} {
 		t.Run(name, func(t *testing.T) {
 			_, parent, callee := newPair(t)
 			payloads := make(chan []int, 3)
@@ -244,6 +244,10 @@ func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
 			for runIndex := range cap(payloads) {
 				if runIndex > 0 {
 					id = redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID
+				}
+				if runIndex > 0 && !hasAbortHook { // The Do that has signalled the compensated child stands.
+					require.ErrorIs(t, parent.WaitForState(id, callkernel.StateFailed).Err, callkernel.ErrRedriveRefused)
+					continue
 				}
 				require.Equal(t, []int{1, 2, 3}, receiveValue(t, payloads))
 				parent.WaitForState(id, callkernel.StateFailed)
@@ -294,7 +298,10 @@ func TestRefusedChildFailsParentWithoutFallback(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			_, err = callkernel.Do(ctx, run, "wait", func(ctx context.Context) (int, error) { return charge.Wait(ctx, k, child.ID()) })
+			_, err = callkernel.Do(ctx, run, "wait", func(ctx context.Context) (int, error) {
+				response, err := charge.Wait(ctx, k, child.ID())
+				return response, callkernel.Permanent(err)
+			})
 			return err
 		},
 	} {

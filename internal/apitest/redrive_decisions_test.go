@@ -65,6 +65,21 @@ func (b *failedBooking) redriveAfterOutage(t *testing.T) *failedBooking {
 	return b
 }
 
+func (b *failedBooking) requireRefused(t *testing.T, reason string) {
+	t.Helper()
+	status := b.parent.WaitForState(b.id, callkernel.StateFailed)
+	require.ErrorIs(t, status.Err, callkernel.ErrRedriveRefused)
+	require.ErrorContains(t, status.Err, reason)
+	require.Zero(t, status.Attempt)
+}
+
+// requireDeclined waits until the re-drive has failed with a replayed error.
+func (b *failedBooking) requireDeclined(t *testing.T, expectedCharges ...int) {
+	t.Helper()
+	require.ErrorIs(t, b.parent.WaitForState(b.id, callkernel.StateFailed).Err, errDeclined)
+	require.ElementsMatch(t, expectedCharges, listEffects(t, b.callee, "charge"))
+}
+
 // newStepWithFallback runs fallback if primary fails, and returns the result of combine.
 func newStepWithFallback(primary, fallback step, combine func(primaryErr, fallbackErr error) error) step {
 	return func(ctx context.Context, run *callkernel.Run) error {
@@ -84,9 +99,9 @@ func TestRedriveKeepsToleratedFailureWithTextOfCause(t *testing.T) {
 	startFailingBooking(t, pay, newChildStep(chargeUnreliably, "dock", 3)).redriveAfterOutage(t).requireDone(t, 2, 3)
 }
 
-func TestRedriveRepeatsReturnedFailureThatEffectFollowed(t *testing.T) {
+func TestRedriveKeepsReturnedFailureThatEffectFollowed(t *testing.T) {
 	pay := newStepWithFallback(newChildStep(chargeUnreliably, "card", 1), newChildStep(refund, "notify", 2), selectPrimaryError)
-	startFailingBooking(t, newChildStep(holdTruck, "hold", 0), pay, newChildStep(charge, "fee", 3)).redriveAfterOutage(t).requireDone(t, 1, 3)
+	startFailingBooking(t, pay, newChildStep(charge, "fee", 3)).redriveAfterOutage(t).requireDeclined(t)
 }
 
 func TestRedriveRepeatsFailureWhoseFallbackHadNoEffect(t *testing.T) {
@@ -113,7 +128,7 @@ func TestRedriveContinuesFallbackThatFailedAfterItsEffect(t *testing.T) {
 	}
 }
 
-func TestRedriveKeepsCompensatedWinnerOfSelect(t *testing.T) {
+func TestRedriveIsRefusedIfWinnerOfSelectWasCompensated(t *testing.T) {
 	startFailingBooking(t, func(ctx context.Context, run *callkernel.Run) error {
 		var cases []callkernel.Case
 		for _, method := range []intMethod{holdTruck, refund} {
@@ -130,17 +145,17 @@ func TestRedriveKeepsCompensatedWinnerOfSelect(t *testing.T) {
 			return err
 		}
 		return newChildStep(charge, []string{"truck", "partner"}[index], index)(ctx, run)
-	}, newChildStep(chargeUnreliably, "dock", 3)).redriveAfterOutage(t).requireDone(t, 0, 3)
+	}, newChildStep(chargeUnreliably, "dock", 3)).redriveAfterOutage(t).requireRefused(t, `undone step "payments.hold-truck"`)
 }
 
-func TestRedriveIsSuspendedIfRepeatedChildSelectsAnotherBranch(t *testing.T) {
+func TestRedriveIsRefusedIfRepeatedChildCouldSelectAnotherBranch(t *testing.T) {
 	booking := startFailingBooking(t, func(ctx context.Context, run *callkernel.Run) error {
 		if newChildStep(holdTruck, "hold", -1)(ctx, run) != nil {
 			return newChildStep(charge, "partner", 2)(ctx, run)
 		}
 		return newChildStep(charge, "truck", 1)(ctx, run)
 	}, newChildStep(chargeUnreliably, "dock", 3)).redriveAfterOutage(t)
-	booking.requireSuspended(t, "another branch")
+	booking.requireRefused(t, `undone step "hold"`)
 	require.Equal(t, []int{1}, listEffects(t, booking.callee, "charge"))
 }
 

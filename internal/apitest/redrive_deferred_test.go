@@ -57,8 +57,8 @@ func TestRedriveRepeatsNoEffectThatHookHasKept(t *testing.T) {
 	require.EqualValues(t, 1, executionCount.Load())
 }
 
-func TestRedriveRetriesErrorBeforeUnfinishedChildThatIsDeclared(t *testing.T) {
+func TestRedriveKeepsErrorBeforeUnfinishedChildThatIsDeclared(t *testing.T) {
 	declaration := newDeclaration(func(run *callkernel.Run) { run.DeclareRemovedStep("alert") })
 	pay := newStepWithFallback(newChildStep(chargeUnreliably, "card", 1), newChildStep(chargeAndMail, "alert", 2), selectPrimaryError)
-	startFailingBooking(t, declaration, pay).redriveAfterOutage(t).requireDone(t, 1, 2)
+	startFailingBooking(t, declaration, pay).redriveAfterOutage(t).requireDeclined(t, 2)
 }

@@ -123,7 +123,9 @@ func TestRedriveKeepsFailureOfDeferredChildWhoseIDWasRead(t *testing.T) {
 	id := redriveFailedBooking(t, parent)
 	_, err := book.Wait(t.Context(), parent.Kernel, id)
 	require.ErrorContains(t, err, errDeclined.Error())
-	requireDone(t, parent, book, redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID, 1)
+	_, err = book.Wait(t.Context(), parent.Kernel, redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID)
+	require.ErrorIs(t, err, errDeclined, "a step that stands has followed the failure")
+	require.Empty(t, listEffects(t, callee, "charge"))
 }
 
 func TestRedriveKeepsOrderOfDeferredChild(t *testing.T) {

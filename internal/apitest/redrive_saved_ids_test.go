@@ -3,6 +3,7 @@ package apitest_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,17 +96,21 @@ func TestRedriveThatUsesSavedIDOfCompensatedChildIsSuspended(t *testing.T) {
 		t.Run(use, func(t *testing.T) {
 			_, parent, callee := newPair(t)
 			startNode(callee, handleCharge)
+			var firstID atomic.Pointer[callkernel.CallID] // It stands for a row. A Do that saved the id would make the kernel refuse the re-drive.
 			startNode(parent, func(k *callkernel.Kernel) {
 				charge.OnCompensate(k, func(context.Context, *callkernel.Tx, intResult) error { return nil })
 			}, handleSteps(func(ctx context.Context, run *callkernel.Run) error {
-				card, id, err := callChildAndSaveID(ctx, run)
+				card, err := charge.CallChild(ctx, run, "card", 1)
 				if err == nil {
 					_, err = card.Wait(ctx)
 				}
-				if err = errors.Join(err, failFirstRunAfterEffect(ctx, run)); err != nil {
+				if err != nil {
 					return err
 				}
-				switch k := parent.Kernel; use {
+				if firstID.CompareAndSwap(nil, new(card.ID())) {
+					return callkernel.Permanent(errDeclined)
+				}
+				switch k, id := parent.Kernel, *firstID.Load(); use {
 				case "cancel":
 					_ = commitCancel(ctx, k, id)
 				case "wait":

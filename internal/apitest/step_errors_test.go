@@ -26,7 +26,7 @@ func newFallbackStep(railErr error, failureCount int32, railCount *atomic.Int32,
 		for range failureCount {
 			if _, err = callkernel.Do(ctx, run, "rail", func(context.Context) (bool, error) {
 				if railCount.Add(1) <= failureCount {
-					return false, fmt.Errorf("book rail: %w", railErr)
+					return false, callkernel.Permanent(fmt.Errorf("book rail: %w", railErr))
 				}
 				return true, nil
 			}); err == nil || !shouldFallBack(err) {
@@ -45,7 +45,7 @@ func TestErrorThatHandlerContinuedPastIsReplayed(t *testing.T) {
 		shouldFallBack func(error) bool
 	}{
 		"sentinel": {errTransient, 1, func(err error) bool { return errors.Is(err, errTransient) && !errors.Is(err, net.ErrClosed) }},
-		"code": {callkernel.Permanent(errDeclined), 1, func(err error) bool {
+		"code": {errDeclined, 1, func(err error) bool {
 			return errors.Is(err, errDeclined) && callkernel.GetCode(err) == "declined"
 		}},
 		"loop": {errTransient, 3, func(error) bool { return true }},
@@ -68,7 +68,7 @@ func TestErrorThatHandlerContinuedPastIsReplayed(t *testing.T) {
 func TestErrorIsReplayedIfFallbackIsNoStep(t *testing.T) {
 	var railCount atomic.Int32
 	bookRail := func(ctx context.Context, run *callkernel.Run) error {
-		_, _ = callkernel.Do(ctx, run, "rail", func(context.Context) (int32, error) { return railCount.Add(1), errTransient })
+		_, _ = callkernel.Do(ctx, run, "rail", func(context.Context) (int32, error) { return railCount.Add(1), callkernel.Permanent(errDeclined) })
 		return nil
 	}
 	open := startOpenRun(t, bookRail)
@@ -114,7 +114,7 @@ func TestTimeoutOfChildWaitIsReplayed(t *testing.T) {
 	require.Equal(t, []int{1, 1}, []int{receiveValue(t, timeoutCounts), receiveValue(t, timeoutCounts)})
 }
 
-func TestReturnedErrorsAreRetriedAlsoAfterLaterSteps(t *testing.T) {
+func TestRetriedStepPrecedesLaterStepsAlsoAfterRestart(t *testing.T) {
 	var executionCounts [3]atomic.Int32
 	blocker := newLatch()
 	sendAll := handleSteps(func(ctx context.Context, run *callkernel.Run) (joined error) {
@@ -152,7 +152,7 @@ func TestNewStepResetsRetryCount(t *testing.T) {
 				}
 				return index, nil
 			}); err != nil {
-				return errors.New(err.Error()) // The step is retried even if its error is not wrapped.
+				return err
 			}
 		}
 		return nil

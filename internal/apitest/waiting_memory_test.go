@@ -38,9 +38,8 @@ func TestSleepingAttemptsAreLimitedInBytes(t *testing.T) {
 	ended := make(chan error, runCount)
 	_, node := startSingleNode(t, func(k *callkernel.Kernel) {
 		store.Handle(k, func(ctx context.Context, run *callkernel.Run, _ string) (intCommit, error) {
-			err := run.Sleep(ctx, "delay", time.Hour)
-			ended <- err
-			return nil, err
+			defer func() { ended <- context.Cause(ctx) }()
+			return nil, run.Sleep(ctx, "delay", time.Hour)
 		}, callkernel.WithConcurrencyLimit(1))
 	})
 	for range runCount {

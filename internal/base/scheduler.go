@@ -3,6 +3,7 @@ package base
 import (
 	"context"
 	"math"
+	"runtime"
 	"time"
 )
 
@@ -55,6 +56,8 @@ type Scheduler interface {
 	Now() Instant
 	// Go starts task concurrently. It does not run task before it returns.
 	Go(task func())
+	// ExitTask ends the calling task like runtime.Goexit.
+	ExitTask()
 	NewSignal() Signal
 	// Sleep suspends the calling task for duration on the monotonic clock.
 	Sleep(duration time.Duration)
@@ -103,6 +106,8 @@ func (s systemScheduler) Now() Instant {
 }
 
 func (systemScheduler) Go(task func()) { go task() }
+
+func (systemScheduler) ExitTask() { runtime.Goexit() }
 
 func (systemScheduler) NewSignal() Signal { return make(channelSignal, 1) }
 

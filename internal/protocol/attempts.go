@@ -32,6 +32,7 @@ const (
 	// CancellableContext keeps its goroutine within Limits.MaxParkedAttempts.
 	CancellableContext
 	// DeadlineContext always keeps its goroutine, since a new attempt could start its timeout again.
+	// It also describes a wait on another goroutine than the handler's, which cannot end the handler.
 	DeadlineContext
 )
 
@@ -52,6 +53,7 @@ type Attempt struct {
 	sleepStep record.Step
 	// runningStep is the Do step whose function has not returned, or nil. The attempt's own task sets it.
 	runningStep atomic.Pointer[runningStep]
+	decisions   decisionLog
 	waits       []*CallWait
 	// resumingWait has ended, and its goroutine waits for a concurrency slot.
 	resumingWait *CallWait
@@ -145,6 +147,7 @@ func (m *Machine) ReleaseAttempt(a *Attempt) {
 
 // detachAttempt fences the current attempt of r. The run keeps waiting for what that waited for.
 func (m *Machine) detachAttempt(r *run) {
+	m.saveUnsavedWork(r)
 	m.saveRunImage(r)
 	r.current, r.parked = nil, false
 }
@@ -241,8 +244,6 @@ func (a *Attempt) handleTimer(m *Machine, fired *timer) {
 	case fired == &a.markerTimer:
 		m.expireMarker(r)
 	case !r.parked:
-		m.events[eventAttemptTimedOut]++
-		a.cause = ErrAttemptTimeout
-		m.FinishAttempt(a, nil, ErrAttemptTimeout)
+		m.timeOutAttempt(a)
 	}
 }

@@ -28,6 +28,7 @@ func TestRedriveIsRefusedIfFailedChildRanAtWireVersion2(t *testing.T) {
 	f := newEditFixture()
 	m, child := f.caller.machine, f.call
 	m.storage, child.State, child.Attempt = failedChildStorage{f.caller.storage, child.ID}, base.StateFailed, 1
+	f.run.Redrive = &record.RunRedrive{}
 	_, err := m.planTakeover(f.run)
 	require.NoError(t, err)
 	m.getChannel(child.Channel).Service = ""

@@ -7,17 +7,16 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
-	"github.com/gulmarfreight/callkernel/internal/replay"
 )
 
 var cardKey = record.StepKey{Kind: record.ChildStep, Name: "card"}
 
 // planFallbackTakeover describes a run without sequence numbers or step times, whose child "card" failed before a step of fallbackKind.
-func planFallbackTakeover(fallbackKind record.StepKind, runMessage string) *takeover {
+func planFallbackTakeover(fallbackKind record.StepKind) *takeover {
 	card := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateFailed, CreatedAt: 10, FinishedAt: 20}
 	card.Error = &base.Error{Message: "declined"}
 	invoice := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 2}, State: base.StateDone, CreatedAt: 30, FinishedAt: 40}
-	return newTakeover(record.FailedRun{Error: &base.Error{Message: runMessage}}, []record.Step{
+	return newTakeover(record.FailedRun{}, []record.Step{
 		{StepKey: cardKey, Value: []byte(card.ID.String())},
 		{StepKey: record.StepKey{Kind: fallbackKind, Name: "invoice"}, Value: []byte(invoice.ID.String())},
 	}, map[base.CallID]*record.CallRecord{card.ID: card, invoice.ID: invoice})
@@ -25,9 +24,8 @@ func planFallbackTakeover(fallbackKind record.StepKind, runMessage string) *take
 
 func TestTakeoverOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed(t *testing.T) {
 	for _, kind := range []record.StepKind{record.ChildStep, record.ValueStep} {
-		plan := planFallbackTakeover(kind, "mailbox is full")
+		plan := planFallbackTakeover(kind)
 		require.True(t, plan.isReplayed(plan.stepsByKey[cardKey]), kind)
-		require.Empty(t, plan.listPossibleCauses())
 	}
 }
 
@@ -42,29 +40,17 @@ func TestTakeoverOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes(t *te
 	require.False(t, plan.isReplayed(plan.stepsByKey[cardKey]))
 }
 
-func TestTakeoverOfEarlierFormatDoesNotGuessCauseFromText(t *testing.T) {
-	require.Equal(t, []string{"card"}, planFallbackTakeover(record.ChildStep, "dock: declined").listPossibleCauses())
+func TestTakeoverOfEarlierFormatIsNotRepeatedWhileEffectStands(t *testing.T) {
+	plan := planFallbackTakeover(record.ChildStep)
+	require.NoError(t, plan.checkPrefix(false))
+	require.ErrorContains(t, plan.checkPrefix(true), `the effect of step "invoice" stands`)
 }
 
-func TestTakeoverOfEarlierFormatOrdersStepsOfTwoExecutables(t *testing.T) {
+func TestTakeoverIsRefusedIfEarlierReleaseHasRepeatedStepBeforeEffect(t *testing.T) {
 	hold := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateDone, IsCompensated: true}
-	holdKey := record.StepKey{Kind: record.ChildStep, Name: "hold"}
-	inheritSteps := func(steps ...record.Step) []record.Step {
-		inherited := newTakeover(record.FailedRun{}, steps, map[base.CallID]*record.CallRecord{hold.ID: hold}).listInheritedSteps()
-		for index := range inherited {
-			inherited[index].Sequence, inherited[index].MustReplay = 0, false // As in applyTakeover.
-		}
-		return inherited
-	}
-	checkHold := func(steps []record.Step) error {
-		return replay.NewHistory(steps, 9, 2, nil).CheckNewEffect(holdKey, nil)
-	}
-	steps := inheritSteps(
-		record.Step{StepKey: holdKey, Value: []byte(hold.ID.String()), Build: 2},
-		record.Step{StepKey: record.StepKey{Kind: record.ValueStep, Name: "charge"}, Build: 1})
-	require.NoError(t, checkHold(steps))
-
-	steps = append(steps, record.Step{StepKey: record.StepKey{Kind: record.ValueStep, Name: "renamed-hold"}, Build: 3})
-	require.ErrorContains(t, checkHold(steps), `may repeat the saved step "renamed-hold"`)
-	require.ErrorContains(t, checkHold(inheritSteps(steps...)), `may repeat the saved step "renamed-hold"`)
+	plan := newTakeover(record.FailedRun{}, []record.Step{
+		{StepKey: record.StepKey{Kind: record.ValueStep, Name: "confirm"}, Sequence: 2, MustReplay: true},
+		{StepKey: record.StepKey{Kind: record.ChildStep, Name: "hold"}, Value: []byte(hold.ID.String()), Sequence: 4},
+	}, map[base.CallID]*record.CallRecord{hold.ID: hold})
+	require.ErrorContains(t, plan.checkPrefix(true), `the effect of step "confirm" stands`)
 }

@@ -36,17 +36,17 @@ func (m *Machine) LoadSelection(a *Attempt, name string) (selection record.Selec
 	return selection, isSaved, err
 }
 
-// Select saves the earliest of cases that has happened as the step name, or else parks a. isNew says that it has added the step.
-func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection record.Selection, isNew bool, err error) {
+// Select saves the earliest of cases that has happened as the step name, or else parks a.
+func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection record.Selection, err error) {
 	r := a.run
 	selection, isSaved, err := m.LoadSelection(a, name)
 	if err != nil || selection.IsDecided() {
-		return selection, false, err
+		return selection, err
 	}
 	children := make([]record.CallRecord, len(cases.Children))
 	for index, id := range cases.Children {
 		if children[index], err = m.readChild(r, id); err != nil {
-			return selection, false, err
+			return selection, err
 		}
 	}
 	startsTimeout := cases.HasTimeout && selection.TimeoutAt == 0
@@ -55,7 +55,7 @@ func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection r
 	}
 	m.decideSelection(r, &selection, cases, children)
 	if !selection.IsDecided() && !cases.HasTimeout && len(children) == 0 && r.channel.Retired {
-		return selection, false, errSignalsUnreachable
+		return selection, errSignalsUnreachable
 	}
 	if !isSaved || startsTimeout || selection.IsDecided() {
 		m.SaveNewStep(a, record.Step{StepKey: record.StepKey{Kind: record.SelectStep, Name: name}, Value: selection.Encode(), Duration: cases.Timeout})
@@ -66,7 +66,7 @@ func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection r
 			m.delayExecution(&r.Execution, m.getDelayUntil(selection.TimeoutAt))
 		}
 	}
-	return selection, !isSaved, nil
+	return selection, nil
 }
 
 // decideSelection sets the outcome of selection if there is one, and consumes its signal. Of cases that happened at the

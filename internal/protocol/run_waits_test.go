@@ -38,7 +38,7 @@ func TestSelectKeepsItsTimeoutAfterClockStepsBack(t *testing.T) {
 	runSelect := func() (selection record.Selection) {
 		pair.actAsAttempt(pair.calls[0], func(attempt *Attempt) {
 			var err error
-			selection, _, err = pair.callee.machine.Select(attempt, "decision", &WaitCases{Signals: []string{"approval"}, HasTimeout: true})
+			selection, err = pair.callee.machine.Select(attempt, "decision", &WaitCases{Signals: []string{"approval"}, HasTimeout: true})
 			require.NoError(t, err)
 		})
 		return selection

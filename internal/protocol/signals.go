@@ -24,8 +24,6 @@ type SignalRequest struct {
 	// TrailerBytes is as in CallRequest.
 	TrailerBytes   int
 	IdempotencyKey string
-	// Attempt is the attempt of this instance that sends the signal, or nil.
-	Attempt *Attempt
 	// Sender is set only for a request that has a transaction of its own, and can come from another instance.
 	Sender SignalSender
 }
@@ -33,8 +31,7 @@ type SignalRequest struct {
 // draftSignal is a signal of a Draft.
 type draftSignal struct {
 	wire.Signal
-	call    base.RecordID
-	attempt *Attempt
+	call base.RecordID
 }
 
 // getStoredKey returns a key that no call has, since no service name starts with its first character.
@@ -85,7 +82,7 @@ func (m *Machine) draftNewSignal(draft *Draft, request *SignalRequest) error {
 		return base.Errorf(base.CodeTooManySignals, "call %s has reached the limit of %d signals", id, base.MaxCallSignals)
 	}
 	setDraftEntry(draft, &draft.signalCounts, id.Counter, draft.signalCounts[id.Counter]+1)
-	draft.signals = append(draft.signals, draftSignal{request.Signal, id.Counter, request.Attempt})
+	draft.signals = append(draft.signals, draftSignal{request.Signal, id.Counter})
 	return nil
 }
 
@@ -97,7 +94,6 @@ func (m *Machine) applySignals(draft *Draft) {
 		}
 		m.editCall(c)
 		c.SignalCount++
-		m.saveSentSignal(c, signal)
 		m.storage.SaveSignal(signal.call, record.Signal{Signal: signal.Signal, Number: c.SignalCount, StoredAt: m.now.Wall})
 	}
 }

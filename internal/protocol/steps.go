@@ -80,11 +80,14 @@ func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	step.Attempt, step.StartedAt, step.SavedAt = r.Attempt, cmp.Or(step.StartedAt, m.now.Wall), m.now.Wall
 	if step.Kind == record.ErrorStep || step.Kind == record.FailureStep {
 		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
-		step.FailedChild, step.FirstSequence = stored.FailedChild, stored.FirstSequence
-		step.SetTakeoverRank(stored.GetTakeoverRank())
+		step.FailedChild, step.FirstSequence, step.IsOnReplayedPath = stored.FailedChild, stored.FirstSequence, stored.IsOnReplayedPath
 		if len(stored.Value) == 0 { // Otherwise the first error can be of an earlier format.
 			step.FirstSequence = cmp.Or(stored.FirstSequence, step.Sequence)
 		}
+	}
+	if step.Kind == record.ChildStep && r.Redrive != nil { // A deferred child is repeated at its position, before the steps that followed it.
+		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
+		step.Sequence = cmp.Or(stored.Sequence, step.Sequence)
 	}
 	if step.Kind == record.SelectStep || step.Kind == record.SleepStep {
 		if stored, found := m.storage.LoadStep(r.ID, step.StepKey); found { // The step proves that this executable reached the wait.
@@ -118,9 +121,9 @@ func (m *Machine) markRunHealthy(r *run) {
 	}
 }
 
-// Sleep parks a for duration, and reports whether it has added the step name. No attempt starts before a sleep
+// Sleep parks a for duration, as the step name. No attempt starts before a sleep
 // has ended, so a step that already exists is complete, unless it holds the wake time of an interrupted sleep.
-func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) (isNew bool) {
+func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) {
 	r := a.run
 	key := record.StepKey{Kind: record.SleepStep, Name: name}
 	saved, isSaved := m.storage.LoadStep(r.ID, key)
@@ -130,7 +133,7 @@ func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) (isNew 
 	}
 	switch {
 	case duration <= 0:
-		return false
+		return
 	case isSaved:
 		m.SaveStep(a, a.sleepStep)
 	default:
@@ -138,7 +141,6 @@ func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) (isNew 
 	}
 	m.delayExecution(m.editExecution(&r.task), duration)
 	m.parkRun(r)
-	return !isSaved
 }
 
 func (m *Machine) getRemainingSleep(saved *record.Step) time.Duration {

@@ -17,7 +17,13 @@ const minRetryingFailures = 3
 
 // IsRetrying reports whether the handler of an open run keeps failing without progress.
 func (r *RunRecord) IsRetrying() bool {
-	return !r.State.IsFinal() && !r.Execution.Suspended && r.Execution.Failures >= minRetryingFailures
+	return !r.State.IsFinal() && !r.IsSuspended() && r.Execution.Failures >= minRetryingFailures
+}
+
+// IsSuspended reports whether an open run does not fit the deployed code, or keeps failing or crashing its process without a retry limit.
+func (r *RunRecord) IsSuspended() bool {
+	lastError := r.Execution.LastError
+	return !r.State.IsFinal() && (r.Execution.Suspended || lastError != nil && lastError.Code == base.CodeProcessCrashed)
 }
 
 // CountProblems adds the run to the counts of failing and suspended work in stats.
@@ -26,7 +32,7 @@ func (r *RunRecord) CountProblems(stats *base.MethodStats) {
 		r.Execution.countFailingHook(stats)
 		return
 	}
-	if r.Execution.Suspended {
+	if r.IsSuspended() {
 		stats.SuspendedRuns++
 	}
 	if r.IsRetrying() {

@@ -56,7 +56,7 @@ func TestReplayedErrorMatchesWhatTheOriginalMatched(t *testing.T) {
 	}
 	assert.Equal(t, base.CodeDeadlineExceeded, base.GetCode(replayed))
 	assert.True(t, base.IsPermanent(replayed))
-	assert.False(t, base.IsPermanent(replayError(t, io.EOF)))
+	assert.True(t, base.IsPermanent(replayError(t, io.EOF)), "each saved error is final")
 	assert.EqualError(t, replayError(t, io.EOF), io.EOF.Error())
 }
 

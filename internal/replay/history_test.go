@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"io"
 	"strings"
 	"testing"
 
@@ -40,15 +39,6 @@ func TestStepsWithoutBuildStayDistinctBesideChildWithBuild(t *testing.T) {
 	_, _, err := history.VisitStep(quote)
 	require.NoError(t, err)
 	require.NoError(t, history.CheckNewEffect(hold, nil))
-}
-
-func TestRetryKeepsEarlierErrorThatSignalFollowed(t *testing.T) {
-	history, operation := NewHistory(nil, 1, 1, new(recordingHost)), record.StepKey{Kind: record.ValueStep, Name: "charge"}
-	require.ErrorIs(t, history.FailOperation(operation, io.EOF), io.EOF)
-	history.NoteSignal(record.StepKey{Kind: record.SelectStep, Name: "approval"})
-	retries, err := history.ListRetries(history.FailOperation(operation, io.ErrClosedPipe))
-	require.NoError(t, err)
-	require.Equal(t, 1, retries.ListSteps()[0].CountErrors())
 }
 
 type responseError struct{ Body string }
@@ -91,8 +81,38 @@ func TestRenameIsSuspectedAmongStepsWithoutBuild(t *testing.T) {
 
 func TestFailureStepWithoutSequenceIsSavedAgain(t *testing.T) {
 	host, key := new(recordingHost), record.StepKey{Kind: record.FailureStep, Name: "insure"}
-	require.ErrorIs(t, NewHistory([]record.Step{{StepKey: key, Sequence: 1}}, 1, 1, host).FailChild(key.Name, io.EOF), io.EOF)
+	require.NoError(t, NewHistory([]record.Step{{StepKey: key, Sequence: 1}}, 1, 1, host).SaveChildFailure(key.Name))
 	require.Zero(t, host.step)
-	require.ErrorIs(t, NewHistory([]record.Step{{StepKey: key}}, 1, 1, host).FailChild(key.Name, io.EOF), io.EOF)
+	require.NoError(t, NewHistory([]record.Step{{StepKey: key}}, 1, 1, host).SaveChildFailure(key.Name))
 	require.Equal(t, key, host.step.StepKey)
+}
+
+func TestStepIsNotRetriedIfEffectFollowedErrorThatEarlierReleaseErased(t *testing.T) {
+	card, account := record.StepKey{Kind: record.ValueStep, Name: "card"}, record.StepKey{Kind: record.ValueStep, Name: "account"}
+	newHistory := func(accountSequence uint64) *History {
+		return NewHistory([]record.Step{
+			{StepKey: record.GetErrorKey(card), Epoch: 1, Build: 1, FirstSequence: 2, Sequence: 4},
+			{StepKey: account, Epoch: 1, Build: 1, Sequence: accountSequence},
+		}, 2, 2, nil)
+	}
+	require.NoError(t, newHistory(1).CheckNewEffect(card, nil))
+	history := newHistory(3)
+	require.ErrorContains(t, history.CheckNewEffect(card, nil), `Run.DeclareAddedStep("card")`)
+	history.DeclareAdded("card")
+	require.NoError(t, history.CheckNewEffect(card, nil))
+}
+
+func TestErrorOfEarlierReleaseIsReplayedWithoutBecomingPermanent(t *testing.T) {
+	card := record.StepKey{Kind: record.ValueStep, Name: "card"}
+	value := []byte(`{"count":1,"work_count":0,"error":{"causes":[{"type":"*errors.errorString","message":"outage"}]}}`)
+	err := NewHistory([]record.Step{{StepKey: record.GetErrorKey(card), Value: value}}, 2, 2, nil).BeginOperation(card)
+	require.EqualError(t, err, "outage")
+	require.False(t, base.IsPermanent(err))
+}
+
+func TestPendingSignalOfEarlierReleaseSuspendsRedrive(t *testing.T) {
+	history, saved := NewHistory(nil, 2, 2, nil), &SavedStep{Step: record.Step{StepKey: record.StepKey{Name: "approve"}, IsDeferred: true}}
+	require.ErrorContains(t, history.CheckSentSignals(saved), `Run.DeclareRemovedStep("approve")`)
+	history.DeclareRemoved("approve")
+	require.NoError(t, history.CheckSentSignals(saved))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 func (i *interpreter) executeFallback(ctx context.Context, current node, firstErr error) error {
@@ -31,7 +30,7 @@ func (i *interpreter) executeFallback(ctx context.Context, current node, firstEr
 }
 
 func (i *interpreter) executeSlowFallback(ctx context.Context, current node, firstErr error) error {
-	current.First, current.Second = current.Second, nil
+	current.First, current.Second, i.trial.hasEffectAfterError = current.Second, nil, true
 	child, err := flow.CallChild(ctx, i.run, i.getStepName(current.Name+".fallback"), request{i.trial.number, current})
 	if err != nil {
 		return err
@@ -84,34 +83,61 @@ func (i *interpreter) decideAbandon(ctx context.Context, current node, child *ca
 	return index == 0, err
 }
 
-// failOnce returns a transient error the first time that the trial asks for current, unless that would fail the run without an outage.
-func (i *interpreter) failOnce(current node) error {
-	if i.trial.hasFailed[current.Name] || base.IsPermanent(errors.Join(i.handledErr, i.collectedErr)) {
-		return nil
-	}
-	i.trial.hasFailed[current.Name] = true
-	return errOutage
+// executeValueStep runs a Do whose outside effect is idempotent, and which can be interrupted after that effect.
+func (i *interpreter) executeValueStep(ctx context.Context, current node, checkFailure func(node) error) error {
+	_, err := callkernel.Do(ctx, i.run, i.getStepName(current.Name), func(ctx context.Context) (bool, error) {
+		if i.trial.externalEffects[current.Name] == 0 { // A provider answers a repeated key with its first result.
+			if err := checkFailure(current); err != nil {
+				return false, err
+			}
+		}
+		i.trial.externalEffects[current.Name] = 1
+		return true, i.trial.passPoint(ctx)
+	})
+	return err
 }
 
-func (i *interpreter) executeTransientStep(ctx context.Context, current node) error {
-	_, err := callkernel.Do(ctx, i.run, i.getStepName(current.Name), func(context.Context) (bool, error) {
-		err := i.failOnce(current)
-		if err == nil || current.Kind == alertNode {
-			i.trial.externalEffects[current.Name] = 1
-		}
-		return true, err
+func (i *interpreter) executePlainOutage(ctx context.Context, current node) error {
+	if current.Variant == 0 {
+		return i.executeValueStep(ctx, current, i.trial.checkOutage)
+	}
+	method := []*callkernel.Method[request, bool]{charge, slowCharge}[current.Variant-1]
+	_, err := method.RunChild(ctx, i.run, i.getStepName(current.Name), request{i.trial.number, current})
+	return err
+}
+
+func (i *interpreter) executeInvisibleFallback(ctx context.Context, current node) {
+	first := node{Kind: plainOutageNode, Name: current.Name + ".first", OutageCount: current.OutageCount, Variant: current.Variant}
+	if current.Variant == 2 {
+		first = node{Kind: valueNode, Name: first.Name, OutageCount: current.OutageCount * math.MaxInt16}
+	}
+	if i.executeNode(ctx, first) != nil {
+		i.trial.externalEffects[current.Name+".second"] = 1
+	}
+}
+
+func (i *interpreter) executeOutsideCall(ctx context.Context, fallback node) error {
+	return i.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+		_, err := charge.Call(ctx, tx, request{i.trial.number, fallback}, callkernel.WithIdempotencyKey(fmt.Sprint(i.trial.number, fallback.Name)))
+		return err
 	})
+}
+
+func (i *interpreter) executeConfirmation(ctx context.Context, current node) error {
+	result, err := hold.RunChild(ctx, i.run, i.getStepName(current.Name), request{i.trial.number, node{Name: current.Name}})
+	if err != nil {
+		return err
+	}
+	confirmation := node{Name: fmt.Sprint(current.Name, ".confirm.", result)}
+	_, err = charge.RunChild(ctx, i.run, i.getStepName(current.Name+".confirm"), request{i.trial.number, confirmation})
+	i.path = append(i.path, confirmation.Name)
 	return err
 }
 
 func (i *interpreter) executeCollect(ctx context.Context, current node) error {
 	kind := []nodeKind{transientNode, valueNode, chargeNode}[current.Variant]
 	err := i.executeNodes(ctx, []node{{Kind: kind, Name: current.Name, OutageCount: current.OutageCount}})
-	if handledErr, collectedErr := i.handledErr, i.collectedErr; err != nil {
-		i.collectedErr = errors.Join(collectedErr, err)
-		// The errors that First handles are dropped, since returning one without a later cause asks for its retry.
-		defer func() { i.handledErr, i.collectedErr = handledErr, collectedErr }()
-	}
+	i.trial.hasEffectAfterError = i.trial.hasEffectAfterError || err != nil
 	return errors.Join(err, i.executeNodes(ctx, current.First))
 }
 
@@ -120,7 +146,6 @@ func (i *interpreter) executeCarrier(ctx context.Context, current node) error {
 	if err != nil {
 		return err
 	}
-	i.trial.mayChangeBranch = i.trial.mayChangeBranch || i.trial.redriveCount > 0
 	if current.Kind == carrierNode {
 		return i.executeBranch(ctx, current, isFirst)
 	}
@@ -131,10 +156,11 @@ func (i *interpreter) executeCarrier(ctx context.Context, current node) error {
 }
 
 func (i *interpreter) executeAlert(ctx context.Context, current node) error {
-	err := i.executeTransientStep(ctx, current)
+	err := i.executeValueStep(ctx, current, i.trial.checkOutage)
 	if err == nil {
 		return nil
 	}
+	i.trial.hasEffectAfterError = true
 	name := current.Name + ".alert"
 	alert := node{First: []node{{Kind: valueNode, Name: name + ".address"}, {Name: name + ".mail", OutageCount: math.MaxInt32}}}
 	_, _ = flow.RunChild(ctx, i.run, i.getStepName(name), request{i.trial.number, alert})

@@ -10,9 +10,9 @@ import (
 	"github.com/gulmarfreight/callkernel"
 )
 
-// The application of redriveScenario. A clearance registers with an outside system, pays a fee, takes a hold that is
-// compensated, and files papers. Filing has a child of its own, and then fails during the outage. That cancels
-// a survey, which has a child too and runs in parallel. Each request is a key.
+// The application of redriveScenario. A clearance pays a fee, files papers, registers with an outside system, and takes a hold that is
+// compensated. Filing has a child of its own, and then fails during the outage. That cancels a survey, which has a child too and
+// runs in parallel. Each request is a key. A key with isRefused registers first and files last, so lasting effects follow undone ones.
 var (
 	clearShipment = callkernel.NewMethod[int, int]("customs", "clear", callkernel.WithOptionalRoutingKey())
 	payFee        = callkernel.NewMethod[int, int]("customs", "fee", callkernel.WithOptionalRoutingKey())
@@ -37,7 +37,12 @@ type clearanceLog struct {
 	isReleased map[callkernel.CallID]bool
 	// isVoided has each key of the outside system.
 	isVoided map[string]bool
+	// wasRefused says that an operator has seen the refusal of a re-drive.
+	wasRefused bool
 }
+
+// isRefused reports whether the kernel has to refuse a re-drive of the clearance key.
+func isRefused(key int) bool { return key%3 == 2 }
 
 type clearanceApp struct {
 	customsApp
@@ -109,8 +114,41 @@ func (a clearanceApp) countOpenHolds(key int) (count int) {
 }
 
 func (a clearanceApp) runClearance(ctx context.Context, run *callkernel.Run, key int) (callkernel.CommitFunc[int], error) {
+	a.scenario.logs[key].calls[run.Info().CallID] = true
+	var survey, filing *callkernel.Child[int]
+	register, hold := func() error { return a.registerClearance(ctx, run, key) }, func() error { return a.holdShipment(ctx, run, key) }
+	prepare := func() error {
+		_, err := archivePapers.CallChild(ctx, run, "archive", key, callkernel.WithDetached())
+		if err == nil {
+			survey, err = surveyCargo.CallChild(ctx, run, "survey", key, callkernel.WithTimeout(25*time.Second))
+		}
+		if err == nil {
+			_, err = payFee.RunChild(ctx, run, "fee", key)
+		}
+		return err
+	}
+	file := func() (err error) {
+		filing, err = filePapers.CallChild(ctx, run, "file", key)
+		return err
+	}
+	phases := []func() error{prepare, file, register, hold}
+	if isRefused(key) {
+		phases = []func() error{register, prepare, hold, file}
+	}
+	for _, phase := range phases {
+		if err := phase(); err != nil {
+			return nil, err
+		}
+	}
+	_, err := filing.Wait(ctx)
+	if err == nil {
+		_, err = survey.Wait(ctx)
+	}
+	return commitEffect(clearShipment, key), err
+}
+
+func (a clearanceApp) registerClearance(ctx context.Context, run *callkernel.Run, key int) error {
 	log := a.scenario.logs[key]
-	log.calls[run.Info().CallID] = true
 	// The checks use committed results, since a leader that resumes from a pause can run a function that never commits.
 	registeredKey, err := callkernel.Do(ctx, run, "register", func(context.Context) (string, error) {
 		if log.isVoided[run.IdempotencyKey()] {
@@ -121,36 +159,25 @@ func (a clearanceApp) runClearance(ctx context.Context, run *callkernel.Run, key
 		}
 		return run.IdempotencyKey(), nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	if registeredKey != run.IdempotencyKey() {
+	if err == nil && registeredKey != run.IdempotencyKey() {
 		a.failIfAlive("clearance %d has the key %s, and has registered under %s", key, run.IdempotencyKey(), registeredKey)
 	}
-	if _, err := archivePapers.CallChild(ctx, run, "archive", key, callkernel.WithDetached()); err != nil {
-		return nil, err
-	}
-	survey, err := surveyCargo.CallChild(ctx, run, "survey", key, callkernel.WithTimeout(25*time.Second))
-	if err != nil {
-		return nil, err
-	}
-	if _, err := payFee.RunChild(ctx, run, "fee", key); err != nil {
-		return nil, err
-	}
+	return err
+}
+
+func (a clearanceApp) holdShipment(ctx context.Context, run *callkernel.Run, key int) error {
+	log := a.scenario.logs[key]
 	hold, err := takeHold.CallChild(ctx, run, "hold", key)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if openHoldCount, err := hold.Wait(ctx); err != nil {
-		return nil, err
+		return err
 	} else if openHoldCount > 0 {
 		a.failIfAlive("clearance %d has taken a hold before its previous one was released", key)
 	}
 	if _, wasSeen := log.isReleased[hold.ID()]; !wasSeen {
 		log.isReleased[hold.ID()] = false
 	}
-	if _, err = filePapers.RunChild(ctx, run, "file", key); err == nil {
-		_, err = survey.Wait(ctx)
-	}
-	return commitEffect(clearShipment, key), err
+	return nil
 }

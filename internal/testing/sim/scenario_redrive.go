@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -20,7 +21,7 @@ var redriveScenario = Scenario{
 	Name:              "redrive",
 	run:               runRedriveScenario,
 	coverageSeedCount: 300,
-	requiredCounters:  []string{"call_redriven", "steps_taken_over", "redrive_repeated", "compensation_queued", "form_nodes"},
+	requiredCounters:  []string{"call_redriven", "steps_taken_over", "redrive_repeated", "redrive_refused", "compensation_queued", "form_nodes"},
 }
 
 // redrives is a simulation of the application in redrive_app.go. It shares the deployment and the faults of customs.
@@ -45,7 +46,7 @@ func runRedriveScenario(s *simulation) error {
 		return clearanceApp{customsApp{r.customs, process}, r}.setUpKernel
 	})
 	for key := range world.DrawLogUniform(random, 2, 10) {
-		r.logs = append(r.logs, &clearanceLog{map[callkernel.CallID]bool{}, map[callkernel.CallID]bool{}, map[string]bool{}})
+		r.logs = append(r.logs, &clearanceLog{map[callkernel.CallID]bool{}, map[callkernel.CallID]bool{}, map[string]bool{}, false})
 		r.scheduleTask(func() error { return r.submitClearance(key) })
 	}
 	r.scheduleAction(30*time.Second+r.drawOffset(time.Minute), func() error {
@@ -100,7 +101,9 @@ func (r *redrives) runOperator() {
 				var ids []callkernel.CallID
 				filter := callkernel.CallFilter{Labels: map[string]string{"batch": "outage"}, States: []callkernel.State{callkernel.StateFailed}}
 				for status, err := range kernel.FindCalls(ctx, filter) {
-					if err == nil {
+					if errors.Is(status.Err, callkernel.ErrRedriveRefused) {
+						r.noteRefusal(status)
+					} else if err == nil {
 						ids = append(ids, status.CallID)
 					}
 				}
@@ -112,6 +115,15 @@ func (r *redrives) runOperator() {
 			return nil
 		})
 	}
+}
+
+func (r *redrives) noteRefusal(status callkernel.Status) {
+	key := slices.IndexFunc(r.logs, func(log *clearanceLog) bool { return log.calls[status.Redrives] })
+	if !isRefused(key) {
+		r.Fail(fmt.Errorf("the re-drive %s of shipment %d was refused: %w", status.CallID, key, status.Err))
+		return
+	}
+	r.logs[key].wasRefused = true
 }
 
 func (r *redrives) noteRedrive(process *cluster.Process, result callkernel.RedriveResult) {
@@ -144,8 +156,8 @@ func (r *redrives) checkCleared() error {
 		stats, statsErr := kernel.GetStats(kernel.process.Context())
 		err = cmp.Or(err, statsErr, cluster.CheckStatsIdle(stats), r.readEffects(kernel))
 	}
-	for key := range r.logs {
-		if err == nil && (r.countEffects(clearShipment, key) == 0 || r.countEffects(archivePapers, key) == 0) {
+	for key, log := range r.logs {
+		if err == nil && (r.countEffects(clearShipment, key) == 0 && !log.wasRefused || r.countEffects(archivePapers, key) == 0) {
 			return fmt.Errorf("shipment %d is not cleared: %v", key, r.effects)
 		}
 	}
@@ -156,12 +168,17 @@ func (r *redrives) checkClearances() error {
 	for key, log := range r.logs {
 		r.report.Committed++
 		for _, method := range []fmt.Stringer{clearShipment, payFee, filePapers, stampPapers, archivePapers, surveyCargo, weighCargo} {
-			if count := r.countEffects(method, key); count != 1 {
+			if count := r.countEffects(method, key); count > 1 || count == 0 && !log.wasRefused {
 				return fmt.Errorf("%s has taken effect %d times for shipment %d", method, count, key)
 			}
 		}
-		if holds, releases := r.countEffects(takeHold, key), r.countEffects(releaseHold, key); holds != releases+1 {
+		holds, releases := r.countEffects(takeHold, key), r.countEffects(releaseHold, key)
+		if holds != releases+r.countEffects(clearShipment, key) || isRefused(key) && holds != 1 {
 			return fmt.Errorf("shipment %d has %d holds and %d releases", key, holds, releases)
+		}
+		if log.wasRefused {
+			r.Counters["redrive_refused"]++
+			continue
 		}
 		liveKeyCount := 0
 		for _, isVoided := range log.isVoided {
@@ -191,7 +208,8 @@ func (r *redrives) checkSearch() error {
 			return fmt.Errorf("the label of shipment %d finds %d failed calls, and %d calls have run", key, len(failed), len(log.calls))
 		}
 		for index, status := range failed {
-			if status.RedrivenAs.IsZero() || index > 0 && (status.Redrives != failed[index-1].CallID || status.CallID != failed[index-1].RedrivenAs) {
+			isRefusal := log.wasRefused && index == len(failed)-1
+			if status.RedrivenAs.IsZero() != isRefusal || index > 0 && (status.Redrives != failed[index-1].CallID || status.CallID != failed[index-1].RedrivenAs) {
 				return fmt.Errorf("the failed calls of shipment %d are not one chain: %+v", key, failed)
 			}
 		}

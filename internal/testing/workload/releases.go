@@ -108,7 +108,7 @@ func (t *attempt) runStep(ctx context.Context, index int) (uint64, error) {
 	compute := func(context.Context) (uint64, error) {
 		result := checker.HashWords(uint64(config.Runtime.Now().UnixNano()), uint64(t.info.Attempt))
 		if config.ContinuesPastErrors && result%3 == 0 {
-			return 0, fmt.Errorf("result %d: %w", result, errPlanned)
+			return 0, callkernel.Permanent(fmt.Errorf("result %d: %w", result, errPlanned))
 		}
 		return result, nil
 	}

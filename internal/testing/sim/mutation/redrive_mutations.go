@@ -9,6 +9,7 @@ var redriveMutations = []mutation{
 	{"compensated_child_is_replayed", "protocol", "isReplayed", `return !child.IsCompensated`, `return true`},
 	{"redrive_overtakes_compensation", "protocol", "readSettledChild", `m.checkCompensations(id)`, `nil`},
 	{"redrive_overtakes_abort_hook", "protocol", "planTakeover", `failed.IsAbortPending`, `false`},
+	{"redrive_repeats_step_before_effect", "protocol", "checkPrefix", `case undone != nil:`, `case undone != nil && isRepeated:`},
 	{"redrive_keeps_voided_key", "protocol", "applyTakeover", `r.Redrive.ExternalKey = r.CallID`, ``},
 	{"redrive_changes_standing_key", "protocol", "applyTakeover", `if plan.failed.IsAborted {`, `if true {`},
 	{"restart_drops_search_entries", "store", "Open", `s.loadSearchEntries()`, ``},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"runtime"
 	"runtime/debug"
 	"time"
 )
@@ -19,6 +20,8 @@ type task struct {
 	// done and cancellableIndex are valid while the task is in Process.cancellableTasks.
 	done             <-chan struct{}
 	cancellableIndex int
+	// isExiting says that the task has called Process.ExitTask, and isFinished that it has run its deferred functions.
+	isExiting, isFinished bool
 }
 
 // Go implements base.Scheduler. A panic in function fails the world.
@@ -34,16 +37,24 @@ func (p *Process) Go(function func()) {
 		p.world.currentTask = created
 		resume()
 		p.world.currentTask = nil
+		if created.isExiting && created.isFinished {
+			go resume() // iter.Pull propagates runtime.Goexit to this goroutine.
+		}
 	})
 	p.taskCount++
 	created.wake()
 }
 
+// ExitTask implements base.Scheduler.
+func (p *Process) ExitTask() {
+	p.world.getCurrentTask().isExiting = true
+	runtime.Goexit()
+}
+
 // exitSignal is the panic value of ExitTask.
 type exitSignal struct{}
 
-// ExitTask unwinds the calling task without failing the world. runtime.Goexit cannot do that,
-// because iter.Pull propagates it to the event loop.
+// ExitTask unwinds the calling task with a panic that does not fail the world.
 func ExitTask() { panic(exitSignal{}) }
 
 func (t *task) finish() {
@@ -52,6 +63,9 @@ func (t *task) finish() {
 	}
 	t.process.taskCount--
 	t.process.exitIfUnwound()
+	if t.isFinished = true; t.isExiting {
+		t.yield(struct{}{}) // The end of the coroutine would end the event loop too.
+	}
 }
 
 func (t *task) wake() {
