@@ -42,7 +42,7 @@ func newSentinel(code Code) error {
 	return &Error{Code: code}
 }
 
-// Permanent marks a handler's error so that the call fails without a retry. It keeps nil.
+// Permanent marks an error so that it is not retried: a step returns it to the handler, and a handler's call fails with it. It keeps nil.
 func Permanent(err error) error { return base.MarkPermanent(err) }
 
 // GetCode returns the code of the first [Error] in err's chain, or "" if there is none.

@@ -35,7 +35,7 @@ func (m *Method[Req, Resp]) HandleTx(
 // returns the function that commits its effect; nil commits the zero response. Its context ends
 // when the call is cancelled, the attempt times out or the kernel stops.
 //
-// After a crash or an error the handler runs again from its start, so its outside work happens at
+// After a crash or an error that is not [Permanent], the handler runs again from its start, so its outside work happens at
 // least once. [Run] has the means to make that safe. A run whose request does not fit Req is suspended.
 func (m *Method[Req, Resp]) Handle(
 	k *Kernel, handler func(ctx context.Context, run *Run, request Req) (CommitFunc[Resp], error), options ...HandlerOption,

@@ -60,7 +60,7 @@ func (s *Simulation) waitForInstances() {
 		return cmp.Or(s.checkServicesRunning(), s.cluster.CheckIdle(), s.checkServicesRunning(), s.checkOutsideWorkEnded())
 	}))
 	if isSuspended {
-		s.t.Fatalf("a run or hook does not fit the deployed handlers: %s", s.suspensions.latest)
+		s.t.Fatalf("a run or hook keeps failing, or does not fit the deployed handlers: %s", s.suspensions.latest)
 	}
 }
 

@@ -51,7 +51,7 @@ func Register(k *callkernel.Kernel) {
 
 // runBooking only returns its errors. After a restart, the kernel gives it the children that it has
 // already called. After a cancel or a failure, the kernel cancels the open children and compensates
-// those that are done.
+// those that are done. Only a Permanent error of a child is such a failure; during an outage the booking waits.
 func runBooking(ctx context.Context, run *callkernel.Run, request Request) (callkernel.CommitFunc[Confirmation], error) {
 	if err := run.ReportProgress(ctx, StageTruck); err != nil {
 		return nil, err

@@ -65,7 +65,7 @@ func (s service) abortCharge(ctx context.Context, run *callkernel.AbortedRun, _ 
 }
 
 func (s service) refundDeposit(ctx context.Context, run *callkernel.Run, receipt Receipt) (callkernel.CommitFunc[Receipt], error) {
-	// A refund must outlast any outage of the provider, and this lifts the retry limit.
+	// No cancel may stop a refund that can have reached the provider.
 	if err := run.DisableCancel(ctx); err != nil {
 		return nil, err
 	}
