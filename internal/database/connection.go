@@ -33,9 +33,9 @@ func openConnection(options sqlite.Options) (*connection, error) {
 	}
 	conn.SetBusyTimeout(busyTimeout)
 	c := &connection{Conn: conn}
-	c.kernelScripts = newScriptCache(func(query string) (statement, string, error) {
-		prepared, tail, err := conn.Prepare(query, nil)
-		return statement{Statement: prepared}, tail, err
+	c.kernelScripts = newScriptCache(func(source *sqlite.Source) (statement, error) {
+		prepared, text, err := conn.Prepare(source, nil)
+		return statement{Statement: prepared, text: text}, err
 	})
 	c.updateScripts = newScriptCache((&guard{conn: c}).prepare)
 	c.viewScripts = newScriptCache((&guard{conn: c, isReadOnly: true}).prepare)

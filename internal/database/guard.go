@@ -48,21 +48,21 @@ type guard struct {
 	control *transactionControl
 }
 
-func (g *guard) prepare(query string) (statement, string, error) {
+func (g *guard) prepare(source *sqlite.Source) (statement, error) {
 	g.definesTable, g.droppedTable, g.control = false, "", nil
-	prepared, tail, err := g.conn.Prepare(query, g.authorize)
+	prepared, text, err := g.conn.Prepare(source, g.authorize)
 	if prepared == nil {
-		return statement{}, tail, err
+		return statement{}, err
 	}
-	compiled := statement{Statement: prepared, control: g.control}
-	if g.control != nil && explainPattern.MatchString(query) {
+	compiled := statement{Statement: prepared, text: text, control: g.control}
+	if g.control != nil && explainPattern.MatchString(text) {
 		compiled.control = nil
 	}
-	if err := g.checkStatement(prepared, query[:len(query)-len(tail)]); err != nil {
+	if err := g.checkStatement(prepared, text); err != nil {
 		prepared.Close()
-		return statement{}, "", err
+		return statement{}, err
 	}
-	return compiled, tail, nil
+	return compiled, nil
 }
 
 func (g *guard) checkStatement(prepared *sqlite.Statement, text string) error {

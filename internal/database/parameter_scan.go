@@ -43,9 +43,8 @@ func extractPlaceholders(query string, timeTexts map[int]timeText) (string, []pl
 			if current.name != "" { // SQLite compares expressions by their text, and limits the number of distinct parameters.
 				text.WriteString(strconv.Itoa(numbers[current]))
 			}
-		case token == ";": // A trigger's body has no parameters.
-			statementStart = len(placeholders)
-			clear(numbers)
+		case token == ";" && len(numbers) > 0: // A trigger's body has no parameters.
+			statementStart, numbers = len(placeholders), map[placeholder]int{}
 		}
 	}
 	return text.String() + query[copiedBytes:], placeholders
@@ -65,7 +64,8 @@ func checkColumnReferences(query, renumbered string) error {
 			names, isAlias[name] = append(names, name), isAlias[name] || tokens.isAnyOf(index-1, "AS")
 		}
 	}
-	if names = slices.DeleteFunc(names, func(name string) bool { return isAlias[name] }); len(names) == 0 {
+	slices.Sort(names)
+	if names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return isAlias[name] }); len(names) == 0 {
 		return nil
 	}
 	renumberedTokens := newTokenList(renumbered)

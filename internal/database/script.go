@@ -39,14 +39,15 @@ type statement struct {
 type script struct {
 	cache      *scriptCache
 	statements []statement
-	// tail is the text that is not prepared yet, and placeholders describes its parameters.
-	tail         string
+	// source has the text that is not prepared yet, and placeholders describes its parameters.
+	source       sqlite.Source
 	placeholders []placeholder
-	// refusal is the result of checkColumnReferences.
+	// refusal is the result of checkQuery.
 	refusal error
 	// argumentCount is the number of arguments that statements take.
-	argumentCount   int
-	namedParameters []parameter
+	argumentCount int
+	// argumentIndexes has the argumentIndex of each parameter name.
+	argumentIndexes map[string]int
 
 	isCached, isInUse, wasReused bool
 }
@@ -54,17 +55,18 @@ type script struct {
 // start runs every statement but the last, and returns that one bound and ready to step. The caller
 // resets it.
 func (s *script) start(ctx context.Context, args []any, runControl controlFunc) (*sqlite.Statement, error) {
-	for index := 0; ; index++ {
+	arguments := argumentList{values: args}
+	for index := 0; ; {
 		if index == len(s.statements) {
 			if err := s.prepareNext(); err != nil {
 				return nil, err
 			}
 		}
-		current, isLast := s.statements[index], s.tail == "" && index == len(s.statements)-1
+		current, isLast := s.statements[index], s.source.GetTail() == "" && index == len(s.statements)-1
 		if len(args) < s.argumentCount || isLast && len(args) > s.argumentCount {
 			return nil, base.Errorf(base.CodeInvalidArgument, "the query expects %d arguments, got %d", s.argumentCount, len(args))
 		}
-		if err := current.bindArguments(args); err != nil {
+		if err := current.bindArguments(&arguments); err != nil {
 			return nil, err
 		}
 		if current.control != nil {
@@ -78,23 +80,33 @@ func (s *script) start(ctx context.Context, args []any, runControl controlFunc) 
 		if err := runToCompletion(ctx, current.Statement); err != nil {
 			return nil, err
 		}
+		if s.isCached {
+			index++
+		} else { // A change of the schema visits every open statement of the connection.
+			s.closeStatements()
+		}
 	}
+}
+
+func checkQuery(query, renumbered string) error {
+	if offset := strings.IndexByte(query, 0); offset >= 0 {
+		return base.Errorf(base.CodeInvalidArgument, "the query has a NUL byte at offset %d", offset)
+	}
+	return checkColumnReferences(query, renumbered)
 }
 
 func (s *script) prepareNext() error {
 	if s.refusal != nil {
 		return s.refusal
 	}
-	if offset := strings.IndexByte(s.tail, 0); offset >= 0 {
-		return base.Errorf(base.CodeInvalidArgument, "the query has a NUL byte at offset %d", offset)
-	}
-	prepared, tail, err := s.cache.prepare(s.tail)
+	prepared, err := s.cache.prepare(&s.source)
 	if err != nil {
 		return err
 	}
 	if prepared.Statement == nil {
 		// A text of comments only, such as an empty migration, does nothing and returns no row.
-		s.tail = "SELECT NULL WHERE false"
+		s.source.Close()
+		s.source = sqlite.NewSource("SELECT NULL WHERE false")
 		return s.prepareNext()
 	}
 	count := prepared.CountParameters()
@@ -102,9 +114,8 @@ func (s *script) prepareNext() error {
 		prepared.Close()
 		return base.Errorf(base.CodeInvalidArgument, "the query has a parameter of an unsupported form")
 	}
-	prepared.text, s.tail = s.tail[:len(s.tail)-len(tail)], tail
-	if blankPattern.MatchString(tail) {
-		s.tail = ""
+	if s.source.Skip(prepared.text); blankPattern.MatchString(s.source.GetTail()) {
+		s.source.Close()
 	}
 	prepared.parameters, s.placeholders = s.assignArguments(s.placeholders[:count]), s.placeholders[count:]
 	s.statements = append(s.statements, prepared)
@@ -120,6 +131,11 @@ func (s *script) release() {
 }
 
 func (s *script) close() {
+	s.closeStatements()
+	s.source.Close()
+}
+
+func (s *script) closeStatements() {
 	for _, prepared := range s.statements {
 		prepared.Close()
 	}
@@ -146,8 +162,8 @@ func scanRows(ctx context.Context, prepared *sqlite.Statement, scan func(Row) er
 	}
 }
 
-// prepareFunc compiles the first statement of query, like [sqlite.Conn.Prepare].
-type prepareFunc func(query string) (prepared statement, tail string, err error)
+// prepareFunc compiles the next statement of source, like [sqlite.Conn.Prepare].
+type prepareFunc func(source *sqlite.Source) (statement, error)
 
 // scriptKey includes describeTimeArguments, since chooseTimeTexts depends on it.
 type scriptKey struct{ query, timeArguments string }
@@ -195,8 +211,8 @@ func (c *scriptCache) acquire(query string, args []any) *script {
 	if key.timeArguments != "" {
 		timeTexts = chooseTimeTexts(query, args)
 	}
-	created.tail, created.placeholders = extractPlaceholders(query, timeTexts)
-	created.refusal = checkColumnReferences(query, created.tail)
+	renumbered, placeholders := extractPlaceholders(query, timeTexts)
+	created.source, created.placeholders, created.refusal = sqlite.NewSource(renumbered), placeholders, checkQuery(query, renumbered)
 	if cached == nil && len(query) <= maxCachedQueryBytes && !dropPattern.MatchString(query) && c.reserveEntry() {
 		created.isCached = true
 		c.scripts[key] = created

@@ -1,7 +1,5 @@
 package database
 
-import "slices"
-
 // One time has several stored texts: that of an argument, and those of CURRENT_TIMESTAMP, CURRENT_DATE and the date functions. A time
 // argument that bounds a range is bound as the least or the greatest of them. The statement keeps its operators, and so its query plan
 // (journal/bugs/c19-timestamp-comparison.md).
@@ -28,18 +26,18 @@ type timeComparison struct {
 // chooseTimeTexts returns the text for each parameter of query that bounds a range with a time, by its offset.
 func chooseTimeTexts(query string, args []any) map[int]timeText {
 	tokens := newTokenList(query)
-	comparisons, equalityColumns := map[int]timeComparison{}, []columnName{}
+	comparisons, equalityColumns := map[int]timeComparison{}, columnSet{}
 	for _, index := range tokens.findTimeParameters(args) {
 		comparison, isFound := tokens.findTimeComparison(tokens.extendOperand(tokenSpan{index, index}))
 		if isFound && comparison.text == storedText {
-			equalityColumns = append(equalityColumns, comparison.column)
+			equalityColumns.add(comparison.column)
 		} else if isFound {
 			comparisons[tokens[index].offset] = comparison
 		}
 	}
 	texts := map[int]timeText{}
 	for offset, comparison := range comparisons {
-		if !slices.ContainsFunc(equalityColumns, comparison.column.mayEqual) { // "x < ?1 OR x = ?1" would omit the rows that have a shorter text.
+		if !equalityColumns.mayContain(comparison.column) { // "x < ?1 OR x = ?1" would omit the rows that have a shorter text.
 			texts[offset] = comparison.text
 		}
 	}

@@ -11,8 +11,11 @@ type tokenList []sqlToken
 type sqlToken struct {
 	offset int
 	text   string
-	// opening is the index of the innermost "(" before the token that is still open, or -1. closing is set for a "(" that has a ")".
+	// opening is the index of the innermost "(" before the token that is still open, or -1. closing is set for a "(" that has a ")",
+	// and for a CASE that has an END.
 	opening, closing int
+	// enclosingCase is the index of the innermost CASE before the token that is still open, or -1.
+	enclosingCase int
 }
 
 // tokenSpan holds inclusive indexes of a tokenList.
@@ -27,13 +30,18 @@ var expressionPrefixes = []string{
 }
 
 func newTokenList(query string) (tokens tokenList) {
-	opening := -1
+	opening, enclosingCase := -1, -1
 	for offset, text := range scanTokens(query) {
-		tokens = append(tokens, sqlToken{offset: offset, text: text, opening: opening})
-		if index := len(tokens) - 1; text == "(" {
+		tokens = append(tokens, sqlToken{offset: offset, text: text, opening: opening, enclosingCase: enclosingCase})
+		switch index := len(tokens) - 1; {
+		case text == "(":
 			opening = index
-		} else if text == ")" && opening >= 0 {
+		case text == ")" && opening >= 0:
 			tokens[opening].closing, opening = index, tokens[opening].opening
+		case strings.EqualFold(text, "CASE"):
+			enclosingCase = index
+		case strings.EqualFold(text, "END") && enclosingCase >= 0:
+			tokens[enclosingCase].closing, enclosingCase = index, tokens[enclosingCase].enclosingCase
 		}
 	}
 	return tokens
@@ -77,8 +85,8 @@ func (l tokenList) extendOperand(s tokenSpan) tokenSpan {
 	list, isFound := l.findList(s)
 	switch previous := list.first - 1; {
 	case l.isAnyOf(s.first-1, "THEN", "ELSE") && l.isAnyOf(s.last+1, "WHEN", "ELSE", "END"):
-		if whole := (tokenSpan{l.findCaseLimit(s.first-1, -1), l.findCaseLimit(s.last+1, 1)}); whole.first >= 0 && whole.last < len(l) {
-			return l.extendOperand(whole)
+		if first := l[s.first].enclosingCase; l.getToken(first).closing != 0 {
+			return l.extendOperand(tokenSpan{first, l[first].closing})
 		}
 	case !isFound:
 	case l.isAnyOf(previous, "coalesce", "ifnull", "iif", "if", "min", "max"):
@@ -90,27 +98,23 @@ func (l tokenList) extendOperand(s tokenSpan) tokenSpan {
 	return s
 }
 
-// findCaseLimit returns the enclosing CASE for step -1, and its END for step 1. If there is none, the result is outside l.
-func (l tokenList) findCaseLimit(index, step int) int {
-	for depth := 0; index >= 0 && index < len(l); index += step {
-		if l.isAnyOf(index, "CASE") {
-			depth += step
-		} else if l.isAnyOf(index, "END") {
-			depth -= step
-		}
-		if depth < 0 {
-			break
-		}
-	}
-	return index
-}
-
 // columnName is in lower case. Its table is empty if the name has no qualifier.
 type columnName struct{ table, name string }
 
-// mayEqual reports whether both names can denote one column.
-func (c columnName) mayEqual(other columnName) bool {
-	return c.name == other.name && (c.table == other.table || c.table == "" || other.table == "")
+// columnSet has the qualifiers of each column name.
+type columnSet map[string]map[string]bool
+
+func (s columnSet) add(column columnName) {
+	if s[column.name] == nil {
+		s[column.name] = map[string]bool{}
+	}
+	s[column.name][column.table] = true
+}
+
+// mayContain reports whether column and a name of s can denote one column.
+func (s columnSet) mayContain(column columnName) bool {
+	tables := s[column.name]
+	return tables[column.table] || tables[""] || column.table == "" && len(tables) > 0
 }
 
 // getColumnName returns the qualified name that extends from index in the direction step, which is 1 or -1. It is zero for any other operand.

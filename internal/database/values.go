@@ -24,14 +24,16 @@ func (s *script) assignArguments(placeholders []placeholder) []parameter {
 	parameters := make([]parameter, len(placeholders))
 	for index, current := range placeholders {
 		assigned := parameter{placeholder: current, argumentIndex: s.argumentCount}
-		earlierIndex := slices.IndexFunc(s.namedParameters, func(earlier parameter) bool { return earlier.name == current.name })
+		earlierIndex, isRepeated := s.argumentIndexes[current.name]
 		switch number, _ := strconv.Atoi(current.name); {
 		case number > 0:
 			assigned.name, assigned.argumentIndex = "", number-1
-		case earlierIndex >= 0:
-			assigned.argumentIndex = s.namedParameters[earlierIndex].argumentIndex
+		case isRepeated:
+			assigned.argumentIndex = earlierIndex
+		case current.name != "" && s.argumentIndexes == nil:
+			s.argumentIndexes = map[string]int{current.name: assigned.argumentIndex}
 		case current.name != "":
-			s.namedParameters = append(s.namedParameters, assigned)
+			s.argumentIndexes[current.name] = assigned.argumentIndex
 		}
 		parameters[index] = assigned
 		s.argumentCount = max(s.argumentCount, assigned.argumentIndex+1)
@@ -39,9 +41,9 @@ func (s *script) assignArguments(placeholders []placeholder) []parameter {
 	return parameters
 }
 
-func (s statement) bindArguments(args []any) error {
+func (s statement) bindArguments(arguments *argumentList) error {
 	for index, parameter := range s.parameters {
-		value, isFound := parameter.findArgument(args)
+		value, isFound := arguments.findValue(parameter)
 		if !isFound {
 			return base.Errorf(base.CodeInvalidArgument, "no argument is named %q", parameter.name)
 		}
@@ -84,27 +86,47 @@ func describeTimeArguments(args []any) string {
 
 func findTimePlaceholders(placeholders []placeholder, args []any) (isTime []bool) {
 	isTime = make([]bool, len(placeholders))
+	arguments := argumentList{values: args}
 	for index, parameter := range new(script).assignArguments(placeholders) {
 		if parameter.argumentIndex < len(args) { // script.start reports a missing argument.
-			value, _ := parameter.findArgument(args)
+			value, _ := arguments.findValue(parameter)
 			isTime[index] = isTimeArgument(value)
 		}
 	}
 	return isTime
 }
 
-func (p parameter) findArgument(args []any) (value any, isFound bool) {
+// argumentList holds the arguments of one execution of a script.
+type argumentList struct {
+	values []any
+	// indexesByName has the first sql.NamedArg of each name. It is nil until a named parameter needs it.
+	indexesByName map[string]int
+}
+
+func (l *argumentList) findValue(p parameter) (value any, isFound bool) {
+	index, hasName := p.argumentIndex, false
 	if p.name != "" {
-		for _, argument := range args {
-			if named, ok := argument.(sql.NamedArg); ok && named.Name == p.name {
-				return named.Value, true
+		if namedIndex, isNamed := l.findIndex(p.name); isNamed {
+			index, hasName = namedIndex, true
+		}
+	}
+	if named, ok := l.values[index].(sql.NamedArg); ok {
+		return named.Value, hasName || p.name == ""
+	}
+	return l.values[index], true
+}
+
+func (l *argumentList) findIndex(name string) (index int, isFound bool) {
+	if l.indexesByName == nil {
+		l.indexesByName = make(map[string]int, len(l.values))
+		for index := len(l.values) - 1; index >= 0; index-- {
+			if named, ok := l.values[index].(sql.NamedArg); ok {
+				l.indexesByName[named.Name] = index
 			}
 		}
 	}
-	if named, ok := args[p.argumentIndex].(sql.NamedArg); ok {
-		return named.Value, p.name == ""
-	}
-	return args[p.argumentIndex], true
+	index, isFound = l.indexesByName[name]
+	return index, isFound
 }
 
 // convertArguments appends an application's arguments to converted, as time.Time or types that SQLite stores.

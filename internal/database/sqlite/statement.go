@@ -21,18 +21,45 @@ type Statement struct {
 	buffers []buffer
 }
 
-// Prepare compiles the first statement of query and returns the text after it. The statement is nil
-// if query holds none. A nil authorizer allows everything.
-func (c *Conn) Prepare(query string, authorizer Authorizer) (statement *Statement, tail string, err error) {
-	var text buffer
-	defer text.free(c.tls)
-	if err := text.setText(c.tls, query); err != nil {
-		return nil, "", err
+// Source is an SQL text whose statements are prepared in order. The first Prepare copies it to SQLite's memory, and Close frees that.
+type Source struct {
+	text   string
+	offset int
+	conn   *Conn
+	copied buffer
+}
+
+// NewSource returns the source of text, which has no NUL byte.
+func NewSource(text string) Source { return Source{text: text} }
+
+// GetTail returns the text that is not prepared yet.
+func (s *Source) GetTail() string { return s.text[s.offset:] }
+
+// Skip removes the text of a prepared statement from the tail.
+func (s *Source) Skip(statementText string) { s.offset += len(statementText) }
+
+// Close leaves the source without text.
+func (s *Source) Close() {
+	if s.conn != nil {
+		s.copied.free(s.conn.tls)
 	}
+	*s = Source{}
+}
+
+// Prepare compiles the first statement in the tail of source, and returns its text. The statement is nil
+// if the tail holds none. A nil authorizer allows everything.
+func (c *Conn) Prepare(source *Source, authorizer Authorizer) (statement *Statement, text string, err error) {
+	if source.conn == nil {
+		if err := source.copied.setText(c.tls, source.text); err != nil {
+			return nil, "", err
+		}
+		source.conn = c
+	}
+	address := source.copied.address + uintptr(source.offset)
 	output := c.tls.Alloc(2 * wordBytes)
 	defer c.tls.Free(2 * wordBytes)
 	c.authorizer, c.callbackErr = authorizer, nil
-	code := sqlite3.Xsqlite3_prepare_v3(c.tls, c.handle, text.address, -1, sqlite3.SQLITE_PREPARE_PERSISTENT, output, output+wordBytes)
+	code := sqlite3.Xsqlite3_prepare_v3(c.tls, c.handle, address, -1, sqlite3.SQLITE_PREPARE_PERSISTENT, output, output+wordBytes)
 	if err := c.checkResult(code); err != nil {
 		return nil, "", err
 	}
@@ -40,7 +67,7 @@ func (c *Conn) Prepare(query string, authorizer Authorizer) (statement *Statemen
 		buffers := make([]buffer, sqlite3.Xsqlite3_bind_parameter_count(c.tls, handle))
 		statement = &Statement{conn: c, handle: handle, authorizer: authorizer, buffers: buffers}
 	}
-	return statement, query[*getPointer[uintptr](output + wordBytes)-text.address:], nil
+	return statement, source.GetTail()[:*getPointer[uintptr](output + wordBytes)-address], nil
 }
 
 // Close frees the statement.
