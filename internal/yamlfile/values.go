@@ -2,6 +2,7 @@ package yamlfile
 
 import (
 	"cmp"
+	"encoding"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -53,6 +54,7 @@ func checkScalar(key string, node *yaml.Node, target reflect.Type) error {
 	switch {
 	case isNull(node) && (isNumber || target.Kind() == reflect.Bool || target.Kind() == reflect.String):
 		return fmt.Errorf("line %d: key %q has no value; give it one, or remove the key to get its default", node.Line, key)
+	case reflect.PointerTo(target).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()): // It gets the text as it is written.
 	case isInteger && node.ShortTag() == "!!float":
 		return fmt.Errorf("line %d: key %q needs an integer in plain digits, found `%s`", node.Line, key, node.Value)
 	case isNumber && node.ShortTag() == "!!int" && leadingZeroPattern.MatchString(node.Value):

@@ -89,3 +89,18 @@ func TestValueIsNotMisread(t *testing.T) {
 		require.NoError(t, err, "%q", text)
 	}
 }
+
+// textLength is a number that parses its own text.
+type textLength int
+
+func (l *textLength) UnmarshalText(text []byte) error {
+	*l = textLength(len(text))
+	return nil
+}
+
+func TestTextUnmarshalerGetsDigitsAsWritten(t *testing.T) {
+	var lengths []textLength
+	_, err := Decode("a.yaml", []byte("[0016, 1e10]"), &lengths)
+	require.NoError(t, err)
+	require.Equal(t, []textLength{4, 4}, lengths)
+}
