@@ -35,6 +35,8 @@ type encodedCause struct {
 	Message string          `json:"message"`
 	Code    base.Code       `json:"code,omitzero"`
 	Fields  json.RawMessage `json:"fields,omitzero"`
+	// StoredCode tells the application's outcome code from the kernel's. Earlier releases saved only Code, which matched both.
+	StoredCode base.Code `json:"stored_code,omitzero"`
 	// Wrapped has the fields of type error by name. Only the cause of a probe has it.
 	Wrapped map[string]*wrappedError `json:"wrapped,omitzero"`
 }
@@ -62,7 +64,9 @@ func describeCause(err error) (cause encodedCause) {
 func encodeCause(err error, maxFieldBytes int) encodedCause {
 	cause := describeCause(err)
 	if coded, ok := err.(*base.Error); ok { //nolint:errorlint // The caller visits each error of the tree.
-		cause.Code = coded.Code
+		if cause.Code = coded.Code; base.IsOutcomeCode(coded.Code) {
+			cause.StoredCode = base.GetCode(coded)
+		}
 	}
 	if fields, encodeErr := json.Marshal(err); encodeErr == nil && (len(fields) <= maxFieldBytes || cause.Code != "") {
 		cause.Fields = fields
@@ -91,8 +95,11 @@ func (e *encodedError) Error() string { return e.Causes[0].Message }
 func (e *encodedError) Is(target error) bool {
 	described := describeCause(target)
 	return slices.ContainsFunc(e.Causes, func(cause encodedCause) bool {
+		if cause.StoredCode != "" {
+			return base.RestoreError(cause.StoredCode, "").Is(target)
+		}
 		if cause.Code != "" {
-			return (&base.Error{Code: cause.Code}).Is(target)
+			return (&base.Error{Code: cause.Code}).Is(target) || base.NewApplicationError(cause.Code, "").Is(target)
 		}
 		return cause.Type == described.Type && cause.Message == described.Message
 	})
@@ -166,6 +173,9 @@ func (c encodedCause) rebuildError(errorType reflect.Type) (rebuilt reflect.Valu
 	pointer := reflect.New(errorType)
 	if json.Unmarshal(c.Fields, pointer.Interface()) != nil {
 		return rebuilt, false
+	}
+	if coded, isCoded := reflect.TypeAssert[*base.Error](pointer.Elem()); isCoded && c.StoredCode != "" {
+		*coded = *base.RestoreError(c.StoredCode, coded.Message)
 	}
 	for name, wrapped := range c.Wrapped { // This panics if a deploy has removed the field.
 		reflect.Indirect(pointer.Elem()).FieldByName(name).Set(reflect.ValueOf(wrapped))
