@@ -21,6 +21,8 @@ type connection struct {
 	viewScripts   *scriptCache
 	// idleAdapter is the adapter that the next Tx reuses, or nil.
 	idleAdapter *adapter
+	// hasPlainTimes says that plainTimesTable is committed, and mayRollBackPlainTimes that the writer has created it since its last commit.
+	hasPlainTimes, mayRollBackPlainTimes bool
 }
 
 func openConnection(options sqlite.Options) (*connection, error) {

@@ -35,6 +35,9 @@ func openRows(ctx context.Context, tx *Tx, scripts *scriptCache, query string, a
 	if err := tx.beginStatementLocked(ctx); err != nil {
 		return nil, err
 	}
+	if err := tx.applyTimeFormatLocked(args); err != nil {
+		return nil, err
+	}
 	tx.kinds.recordQuery(query)
 	opened := &rows{ctx: ctx, tx: tx, script: scripts.acquire(query, args)}
 	if opened.statement, err = opened.script.start(ctx, args, runControl); err != nil {

@@ -1,6 +1,6 @@
 package database
 
-// One time has several stored texts: that of an argument, and those of CURRENT_TIMESTAMP, CURRENT_DATE and the date functions. A time
+// One time can have several stored texts: those of CURRENT_TIMESTAMP and CURRENT_DATE, a fraction of ".000", and a suffixedTime. A time
 // argument that bounds a range is bound as the least or the greatest of them. The statement keeps its operators, and so its query plan
 // (journal/bugs/c19-timestamp-comparison.md).
 

@@ -31,6 +31,8 @@ type Tx struct {
 	hasStatements     bool
 	hasEnded          bool
 	kinds             statementKinds
+	// hasSuffixedTimes says that the function has found no plainTimesTable.
+	hasSuffixedTimes bool
 	// stepCount counts the statements that have started and the rows that were requested.
 	stepCount uint64
 
@@ -55,6 +57,9 @@ func (tx *Tx) exec(ctx context.Context, scripts *scriptCache, query string, args
 	tx.mutex.Lock()
 	defer tx.mutex.Unlock()
 	if err := tx.beginStatementLocked(ctx); err != nil {
+		return nil, err
+	}
+	if err := tx.applyTimeFormatLocked(converted); err != nil {
 		return nil, err
 	}
 	tx.kinds.recordQuery(query)

@@ -47,12 +47,15 @@ func (s statement) bindArguments(arguments *argumentList) error {
 		if !isFound {
 			return base.Errorf(base.CodeInvalidArgument, "no argument is named %q", parameter.name)
 		}
-		if instant, ok := value.(time.Time); ok {
-			text, err := formatTime(instant.UTC(), parameter.timeText)
-			if err != nil {
-				return err
-			}
-			value = text
+		var err error
+		switch instant := value.(type) {
+		case time.Time:
+			value, err = formatTime(instant.UTC(), parameter.timeText, formatPlainTime)
+		case suffixedTime:
+			value, err = formatTime(time.Time(instant).UTC(), parameter.timeText, formatSuffixedTime)
+		}
+		if err != nil {
+			return err
 		}
 		if err := s.Bind(index, value); err != nil {
 			return err
@@ -65,8 +68,11 @@ func isTimeArgument(argument any) bool {
 	if named, ok := argument.(sql.NamedArg); ok {
 		argument = named.Value
 	}
-	_, isTime := argument.(time.Time)
-	return isTime
+	switch argument.(type) {
+	case time.Time, suffixedTime:
+		return true
+	}
+	return false
 }
 
 // describeTimeArguments returns a text that determines the result of findTimePlaceholders. It is empty if args has no time.

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/gulmarfreight/callkernel/internal/record"
+
 // minFormatVersion is the oldest format that Open migrates, and that a Reader reads as it is.
 const minFormatVersion = 1
 
@@ -21,6 +23,17 @@ func (s *Store) migrateFormat(version int) {
 
 // RaiseFormat implements record.Storage.
 func (s *Store) RaiseFormat(version int) {
-	s.exec(`UPDATE callkernel_meta SET version = ?1 WHERE version < ?1`, int64(version))
 	s.state.formatVersion = int(s.queryInt(`SELECT version FROM callkernel_meta`))
+	if s.state.formatVersion < version {
+		s.exec(`UPDATE callkernel_meta SET version = ?`, int64(version))
+		s.enterFormat(version)
+	}
+}
+
+// enterFormat follows the change of the stored format from s.state.formatVersion, which is 0 for a new database, to version.
+func (s *Store) enterFormat(version int) {
+	if s.state.formatVersion < record.Format8 && version >= record.Format8 {
+		s.check(s.db.AdoptPlainTimes())
+	}
+	s.state.formatVersion = version
 }

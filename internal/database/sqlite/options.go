@@ -8,8 +8,17 @@ import (
 // EnforceForeignKeys is PRAGMA foreign_keys, except that it also takes effect inside a transaction. Prepared
 // statements are compiled again when they next start.
 func (c *Conn) EnforceForeignKeys(isEnforced bool) error {
+	return c.setOption(sqlite3.SQLITE_DBCONFIG_ENABLE_FKEY, isEnforced)
+}
+
+// EnableTriggers is like EnforceForeignKeys. Temporary triggers always fire.
+func (c *Conn) EnableTriggers(isEnabled bool) error {
+	return c.setOption(sqlite3.SQLITE_DBCONFIG_ENABLE_TRIGGER, isEnabled)
+}
+
+func (c *Conn) setOption(option int32, isEnabled bool) error {
 	arguments := c.tls.Alloc(2 * wordBytes)
 	defer c.tls.Free(2 * wordBytes)
-	values := libc.VaList(arguments, libc.Bool32(isEnforced), uintptr(0))
-	return checkCode(c.tls, sqlite3.Xsqlite3_db_config(c.tls, c.handle, sqlite3.SQLITE_DBCONFIG_ENABLE_FKEY, values))
+	values := libc.VaList(arguments, libc.Bool32(isEnabled), uintptr(0))
+	return checkCode(c.tls, sqlite3.Xsqlite3_db_config(c.tls, c.handle, option, values))
 }
