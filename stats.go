@@ -52,6 +52,7 @@ const ModeWaiting = base.ModeWaiting
 //	NextTimerAt    time.Time         // when the next timer or delayed call is due, or zero
 //	PendingTimers  int               // timers, and unsent calls that have a start time or a deadline ahead
 //	PendingHooks   int               // finished calls and fired timers whose hook has yet to commit
+//	HeldRuns       int               // runs that HoldRuns keeps from starting or resuming, apart from those that wait on disk
 //	Events         map[string]uint64 // the total of each protocol event, such as "duplicate_refused"
 //	Storage        StorageStats
 //	Methods        []MethodStats

@@ -89,7 +89,7 @@ func Summarize(stats base.Stats) Summary {
 		}
 	}
 	summary.Problems = summary.listProblems(replica)
-	for _, problem := range []string{describeRetries(stats.Methods), stats.ShardHandoff, replica.Problem} {
+	for _, problem := range []string{describeRetries(stats.Methods), describeHolds(stats.HeldRuns), stats.ShardHandoff, replica.Problem} {
 		if problem != "" {
 			summary.Problems = append(summary.Problems, problem)
 		}

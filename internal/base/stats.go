@@ -30,6 +30,8 @@ type Stats struct {
 	PendingTimers int `json:"pending_timers"`
 	// PendingHooks counts the finished calls and fired timers whose hook has yet to commit.
 	PendingHooks int `json:"pending_hooks"`
+	// HeldRuns counts the runs that a hold keeps from starting or resuming, apart from those that wait on disk.
+	HeldRuns int `json:"held_runs,omitzero"`
 	// Events holds the total of each protocol event, such as "duplicate_refused". It has the same
 	// keys on every instance.
 	Events  map[string]uint64 `json:"events"`
@@ -145,4 +147,6 @@ type RunActivity struct {
 	Signals []string
 	// Calls are those for which the handler waits, other than as its children.
 	Calls []CallID
+	// IsHeld says that a hold keeps the handler from starting or resuming.
+	IsHeld bool
 }

@@ -75,6 +75,7 @@ func (k *EditChecker) CheckStored(stored *record.Snapshot, isCommitted bool) err
 		k.checkStoredCalls(stored.Calls),
 		k.checkStoredRuns(stored.Runs),
 		m.checkEvictedCounts(stored.Evicted),
+		m.checkStoredHolds(stored.Holds),
 		k.checkStoredIndexes(stored.Backlog),
 	)
 }

@@ -61,6 +61,7 @@ func (m *Machine) GetStats() base.Stats {
 	owned := m.getOwnedShards()
 	stats.OwnedShards, stats.ShardHandoff = owned.String(), cmp.Or(m.describeShardConflict(), m.describeUnlistedFormerOwner())
 	stats.FormerOwners = m.listFormerOwnerNames()
+	stats.HeldRuns = m.countHeldRuns()
 	stats.NextTimerAt, stats.Schedules = m.readNextDueTime().Time(), m.getScheduleStats()
 	for _, c := range m.calls {
 		if c.HasPendingHook() {

@@ -108,7 +108,7 @@ func (m *Machine) scheduleTask(t *task) {
 	kind, isPending := t.getNextFunction()
 	execution := t.getExecution()
 	switch {
-	case !isPending || !m.canExecute():
+	case !isPending || !m.canExecute() || m.isHeld(t.run):
 		m.stopTimer(&t.timer)
 		m.dequeueTask(t)
 	case execution.WakeAt != 0:
@@ -199,7 +199,7 @@ func (m *Machine) checkScheduler() error {
 	entryCount, parkedCount := 0, 0
 	for _, t := range m.listTasks() {
 		_, isPending := t.getNextFunction()
-		if isWaiting := t.entry.IsQueued() || t.timer.isArmed(); isWaiting != (isPending && m.canExecute()) {
+		if isWaiting := t.entry.IsQueued() || t.timer.isArmed(); isWaiting != (isPending && m.canExecute() && !m.isHeld(t.run)) {
 			return fmt.Errorf("the task of call %s: has a function to run: %t; is queued or has a timer: %t", t.getCallID(), isPending, isWaiting)
 		}
 		if t.entry.IsQueued() {

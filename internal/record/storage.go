@@ -52,6 +52,7 @@ type Storage interface {
 	Evictor
 	SignalStorage
 	FailedRunStorage
+	HoldStorage
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
@@ -193,6 +194,8 @@ type Snapshot struct {
 	Backlog []BacklogCount
 	// Evicted is sorted by channel and method.
 	Evicted []EvictedGroup
+	// Holds is sorted by id.
+	Holds []*Hold
 }
 
 // BacklogCount is the number of entries of BacklogIndex that have Key.
