@@ -229,7 +229,8 @@ func TestDeadlineCancelsOpenCall(t *testing.T) {
 	for _, options := range [][]callkernel.CallOption{
 		{callkernel.WithTimeout(30 * time.Millisecond)},
 		{callkernel.WithDeadline(time.Now().Add(-time.Hour))},
-		{callkernel.WithTimeout(time.Millisecond), callkernel.WithDelay(time.Hour)},
+		{callkernel.WithDeadline(time.Now().Add(-time.Second)), callkernel.WithDelay(time.Hour)},
+		{callkernel.WithTimeout(time.Millisecond), callkernel.WithDelay(30 * time.Millisecond)},
 	} {
 		_, err := kerneltest.CallAndWait(caller, charge, 1, options...)
 		require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)

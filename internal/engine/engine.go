@@ -49,6 +49,10 @@ type Options struct {
 	ReadCall func(ctx context.Context, id base.CallID, read func(*Call) error) error
 	// FindCompensation is Engine.FindCompensation on the instance that made the call submittedID. It is nil if ReadCall is.
 	FindCompensation func(ctx context.Context, submittedID, undoneID base.CallID) (base.CallID, base.State, error)
+	// These are the fields of protocol.Options. The writer calls the functions.
+	ProcessID         uint64
+	ReadProcessClock  func(processID uint64) (time.Duration, bool)
+	FindOtherAttempts func() string
 	// NoteStop is called once the database is closed, before Done.
 	NoteStop func(cause error)
 }
@@ -83,6 +87,8 @@ type Engine struct {
 	committedSchemaVersion atomic.Int64
 	// committedFormatVersion is the database format that HasFormat compares with.
 	committedFormatVersion atomic.Int64
+	// unfinishedAttemptCount counts the tasks of attempts, which can outlast the engine.
+	unfinishedAttemptCount atomic.Int64
 	// done is closed once the database is closed.
 	done chan struct{}
 
@@ -111,6 +117,9 @@ type Engine struct {
 	// stopCause ends the writer once it is set.
 	stopCause error
 }
+
+// HasUnfinishedAttempts reports whether the function of an attempt has not returned, also after the engine has stopped.
+func (e *Engine) HasUnfinishedAttempts() bool { return e.unfinishedAttemptCount.Load() > 0 }
 
 // Wake makes the writer run a step.
 func (e *Engine) Wake() { e.inbox.signal.Notify() }

@@ -196,12 +196,11 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 	case message.kind == kindClock:
 		return response{clock: processTime{n.processID, now.Monotonic}}
 	case message.startTime == processTime{}:
-		message.call.ResolveTimeout(now.Wall)
+		message.call.SetSubmitTime(now.Monotonic)
 	case message.startTime.processID != n.processID:
 		return response{err: errRerouted}
 	default:
-		message.call.ShortenTimeout(max(now.Monotonic-message.startTime.monotonic, 0))
-		message.call.ResolveTimeout(now.Wall)
+		message.call.SetSubmitTime(message.startTime.monotonic)
 	}
 	var running *engine.Engine
 	var kernel *Kernel

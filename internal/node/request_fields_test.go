@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,8 @@ func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
 		Submitter: base.CallID{Epoch: 9, Counter: 10},
 	}}
 	for field, value := range reflect.ValueOf(sent.call).Fields() {
-		require.Equal(t, field.Name == "AllowsAnyInstance", value.IsZero(), "the sample must set field %s", field.Name)
+		isLocal := slices.Contains([]string{"AllowsAnyInstance", "TimeoutExcludesQueue", "submitTime", "hasSubmitTime"}, field.Name)
+		require.Equal(t, isLocal, value.IsZero(), "the sample must set field %s", field.Name)
 	}
 	received, err := decodeRequest(sent.encode())
 	require.NoError(t, err)

@@ -41,7 +41,8 @@ type requestTable struct {
 	// usedInstances holds the instances to which the node has sent requests, whose leaders it therefore follows.
 	usedInstances map[string]bool
 	// owners caches the instance of each epoch.
-	owners map[base.Epoch]string
+	owners       map[base.Epoch]string
+	leaderClocks []*leaderClock
 	// clocks holds the latest reading of each node's clock.
 	clocks      map[string]clockReading
 	resultHooks resultHooks

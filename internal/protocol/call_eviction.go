@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -20,7 +22,7 @@ func (m *Machine) countCalls() int {
 func (m *Machine) canEvictCall(c *call) bool {
 	return len(m.calls) > m.limits.MaxParkedAttempts && c.State == base.StateRunning && c.Phase == record.PhaseBound && !c.IsEvicted &&
 		c.Error == nil && c.AckedSignalCount == c.SignalCount && !c.IsCancelRequested() && m.canExecute() &&
-		m.getDelayUntil(c.GetEviction().DueAt) >= m.limits.MinEvictedSleep
+		m.getDelayUntil(cmp.Or(m.getDeadline(c), record.Never)) >= m.limits.MinEvictedSleep
 }
 
 // updateCallEvictionTimer gives a call Limits.MinEvictedSleep to finish, since the caller cannot know how long it takes.
@@ -41,7 +43,12 @@ func (e *callEviction) handleTimer(m *Machine, _ *timer) {
 		return
 	}
 	m.events[eventCallEvicted]++
+	m.evictCall(c)
+}
+
+func (m *Machine) evictCall(c *call) {
 	m.markCallDirty(c)
+	m.convertDeadline(c)
 	c.IsEvicted = true
 	m.addEviction(c.GetEviction(), c.task.method)
 }

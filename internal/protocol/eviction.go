@@ -78,7 +78,7 @@ func (m *Machine) canEvictRun(r *run) bool {
 	isOnlyWaiting := (execution.WakeAt != 0 || r.Wait != nil) && *execution == record.Execution{WakeAt: execution.WakeAt, Delay: execution.Delay}
 	// The last comparison fails after a backward step of the wall clock, which the timer in memory ignores.
 	return isOnlyWaiting && r.State == base.StateRunning && !r.IsEvicted && len(r.attempts) == 0 && !r.needsDelivery() && m.canExecute() &&
-		!r.isTraced() && m.getDelayUntil(r.GetEviction().DueAt) >= m.limits.MinEvictedSleep && m.getDelayUntil(execution.WakeAt) <= execution.Delay
+		!r.isTraced() && m.getRunEvictionDelay(r) >= m.limits.MinEvictedSleep && m.getDelayUntil(execution.WakeAt) <= execution.Delay
 }
 
 // isTraced reports whether the search for wait cycles needs r in memory.
@@ -118,6 +118,7 @@ func (e *runEviction) handleTimer(m *Machine, _ *timer) {
 	}
 	m.events[eventRunEvicted]++
 	m.editRun(r)
+	m.convertExpiry(r)
 	if r.IsEvicted = true; r.awaitsSignal() {
 		m.saveWaitBuild()
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -45,8 +44,8 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 		RequiresResultHook: failed.RequiresResultHook, SubmitterBuild: failed.SubmitterBuild,
 		AllowsAnyInstance: true, // The failed call was accepted, and its shard or instance is copied below.
 	}
-	if options.Deadline != 0 {
-		repeated.Deadline = NewRelativeTime(time.Duration(options.Deadline - failed.CreatedAt))
+	if options.HasDeadline() {
+		repeated.Deadline = NewRelativeTime(failed.GetTimeout())
 	}
 	if request.Force {
 		delete(repeated.Metadata, resubmittedKey)
@@ -161,7 +160,7 @@ func (m *Machine) linkNewCall(c *call) {
 	if c.Options == nil {
 		return
 	}
-		m.replaceEntry(record.CompensationIndex, record.Entry{}, c.GetCompensationEntry())
+	m.replaceEntry(record.CompensationIndex, record.Entry{}, c.GetCompensationEntry())
 	if c.Options.Redrives.IsZero() {
 		return
 	}

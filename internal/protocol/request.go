@@ -57,9 +57,14 @@ type CallRequest struct {
 	Labels            map[string]string
 	Start             TimeSpec
 	Deadline          TimeSpec
-	Detached          bool
-	IsCompensation    bool
-	Compensates       base.CallID
+	// TimeoutExcludesQueue becomes CallOptions.TimeoutExcludesQueue.
+	TimeoutExcludesQueue bool
+	// submitTime is the argument of SetSubmitTime.
+	submitTime     time.Duration
+	hasSubmitTime  bool
+	Detached       bool
+	IsCompensation bool
+	Compensates    base.CallID
 	// IsAwaitedByRedrive becomes CallOptions.IsAwaitedByRedrive.
 	IsAwaitedByRedrive bool
 	// Submitter becomes CallOptions.Submitter.
@@ -91,11 +96,6 @@ func (r *CallRequest) CodeFields(c *binenc.Coder) {
 	c.Bool(&r.Detached)
 }
 
-// ShortenTimeout subtracts elapsed, the time since the application made the request, from a relative deadline.
-func (r *CallRequest) ShortenTimeout(elapsed time.Duration) {
-	r.Deadline.offset = max(r.Deadline.offset-elapsed, 0)
-}
-
 // HasTimeout reports whether the deadline is relative.
 func (r *CallRequest) HasTimeout() bool { return r.Deadline.isRelative }
 
@@ -105,9 +105,9 @@ func (r *CallRequest) HasRelativeTime() bool { return r.Start.isRelative || r.Ha
 // GetTimeout returns the relative deadline, or 0.
 func (r *CallRequest) GetTimeout() time.Duration { return r.Deadline.offset }
 
-// ResolveTimeout makes a relative deadline count from now, instead of from the creation of the call.
-func (r *CallRequest) ResolveTimeout(now base.WallTime) {
-	r.Deadline = TimeSpec{absolute: r.Deadline.resolve(now)}
+// SetSubmitTime makes a timeout count from a time on the monotonic clock of this process, instead of from the creation of the call.
+func (r *CallRequest) SetSubmitTime(monotonic time.Duration) {
+	r.submitTime, r.hasSubmitTime = monotonic, true
 }
 
 // CheckRoutingKey returns an error if the service of the request needs a routing key, and nothing else selects an instance.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/deadlineclock"
 	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
@@ -127,13 +128,19 @@ func (m *Machine) isUnorderedCallOpen(id base.CallID) bool {
 	return err == nil && !stored.State.IsFinal() && stored.GetOptions().OrderingKey == ""
 }
 
+// getTickTime returns the time by which ticks are due. A tick cannot be taken back, so it ignores a recent forward step of the wall clock.
+func (m *Machine) getTickTime() base.WallTime { return m.clock.GetSettledTime(m.now.Wall) }
+
 func (m *Machine) advanceSchedules() {
 	if len(m.schedules.declared) == 0 || m.schedules.timer.isArmed() || !m.ownsSchedules() || m.stopping {
 		return
 	}
 	delay := tickRetryDelay
 	if m.isReady() && m.mayFireTicks() {
-		delay = wallClockRecheck
+		if delay = wallClockRecheck; m.getTickTime() < m.now.Wall {
+			m.Warn("the wall clock has stepped forward, and schedules ignore that until it has lasted; check the clocks of the service",
+				"step", time.Duration(m.now.Wall-m.getTickTime()), "timeout", deadlineclock.SettleTime)
+		}
 		for _, s := range m.schedules.declared {
 			delay = min(delay, m.advanceSchedule(s))
 		}
@@ -144,18 +151,19 @@ func (m *Machine) advanceSchedules() {
 
 // advanceSchedule handles the due ticks of s, and returns the delay until it has more to do.
 func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
-	current := s.GetRecord(m.meta.Schedules, m.now.Wall)
+	now := m.getTickTime()
+	current := s.GetRecord(m.meta.Schedules, now)
 	defer func() { m.saveSchedules(schedule.SetRecord(m.meta.Schedules, current)) }()
-	if schedule.IsAheadOfClock(&current, m.now.Wall) {
+	if schedule.IsAheadOfClock(&current, now) {
 		m.Warn("a schedule has handled ticks that are ahead of the clock, which do not fire again; check the clocks of the service",
-			"schedule", s.Name, "handled_through", current.Through.Time(), "next_tick", s.GetNextTick(current, m.now.Wall).Time())
+			"schedule", s.Name, "handled_through", current.Through.Time(), "next_tick", s.GetNextTick(current, now).Time())
 	}
 	for range maxTicksPerCycle {
-		cursor := schedule.FindCursor(&current, m.now.Wall)
-		tick, mustFire, hasMissed := s.FindDueTick(*cursor, m.now.Wall)
+		cursor := schedule.FindCursor(&current, now)
+		tick, mustFire, hasMissed := s.FindDueTick(*cursor, now)
 		switch {
 		case tick == 0:
-			return m.getDelayUntil(cmp.Or(s.Ticks.GetNext(*cursor), record.Never))
+			return time.Duration(max(cmp.Or(s.Ticks.GetNext(*cursor), record.Never)-now, 0))
 		case !mustFire: // The warning below covers it.
 		case s.Overlap == schedule.SkipOverlap && m.isCallOpen(current.LastCall):
 			m.events[eventTickOverlapped]++
@@ -177,7 +185,7 @@ func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
 		m.events[eventTickMissed]++
 		m.Warn("a schedule has missed ticks", "schedule", s.Name, "after", cursor.Time(), "latest", tick.Time(), "fires_latest", mustFire)
 		if !mustFire {
-			tick = m.now.Wall // The gap includes the latest tick.
+			tick = now // The gap includes the latest tick.
 		}
 		schedule.SkipTo(&current, cursor, tick)
 	}
@@ -190,7 +198,7 @@ func (m *Machine) fireTick(s *Schedule, tick base.WallTime) (base.CallID, error)
 		return base.CallID{}, err
 	}
 	if s.Overlap == schedule.QueueOverlap {
-		request.OrderingKey = cmp.Or(request.OrderingKey, "callkernel-schedule/"+s.Name)
+		request.OrderingKey, request.TimeoutExcludesQueue = cmp.Or(request.OrderingKey, "callkernel-schedule/"+s.Name), true
 	}
 	var draft Draft
 	id, err := m.DraftCall(&draft, &request)
@@ -208,8 +216,8 @@ func (m *Machine) getScheduleStats() (list []base.ScheduleStats) {
 			Owner: m.directory.GetScheduleOwner(m.self.Service), IsFiring: m.isReady() && m.ownsSchedules() && m.mayFireTicks(),
 		}
 		if stats.IsFiring {
-			current := s.GetRecord(m.meta.Schedules, m.now.Wall)
-			stats.LastTickAt, stats.LastCall, stats.NextTickAt = current.LastTickAt.Time(), current.LastCall, s.GetNextTick(current, m.now.Wall).Time()
+			current := s.GetRecord(m.meta.Schedules, m.getTickTime())
+			stats.LastTickAt, stats.LastCall, stats.NextTickAt = current.LastTickAt.Time(), current.LastCall, s.GetNextTick(current, m.getTickTime()).Time()
 		}
 		list = append(list, stats)
 	}
