@@ -103,7 +103,18 @@ func (c *Config) buildNodeOptions(ctx context.Context) (node.Options, error) {
 		return options, base.Errorf(CodeInvalidArgument, `service %q sets "instances", so its nodes need OpenNode, not Open`, self.Service)
 	}
 	options.Self, options.Path, options.ListenAddress = self, c.Path, cmp.Or(c.ListenAddress, self.Address)
-	return options, nil
+	return options, checkDevelopment(options)
+}
+
+// checkDevelopment refuses Development on a node that looks like one of production.
+func checkDevelopment(options node.Options) error {
+	host, _, _ := net.SplitHostPort(options.ListenAddress) // Listening reports an invalid address.
+	if !options.IsDevelopment || options.Credentials == nil || options.Credentials.HasDevelopmentAuthority() ||
+		host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return nil
+	}
+	return base.Errorf(CodeInvalidArgument, `Development lets a service start empty, so with TLS it needs a loopback address instead of %q, or an `+
+		`authority from "callkernel certs init --development". In production, unset it and run "callkernel init"`, options.ListenAddress)
 }
 
 // buildCommonOptions converts the fields that Config shares with NodeConfig.

@@ -116,5 +116,5 @@ func (c NodeConfig) buildNodeOptions(ctx context.Context) (node.Options, error) 
 		_, port, _ := net.SplitHostPort(service.DNS) // The directory has validated it.
 		options.Self, options.ListenAddress = directory.Instance{Name: c.Name, Service: c.Service, Zone: c.Zone}, cmp.Or(c.ListenAddress, ":"+port)
 	}
-	return options, err
+	return options, cmp.Or(err, checkDevelopment(options))
 }

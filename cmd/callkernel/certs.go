@@ -50,7 +50,8 @@ func newCertsCommand(c *cli) *cobra.Command {
 
 func newCertsInitCommand(c *cli) *cobra.Command {
 	var flags issueFlags
-	return flags.registerFlags(&cobra.Command{
+	var isDevelopment bool
+	command := flags.registerFlags(&cobra.Command{
 		Use:   "init",
 		Short: "Create the authority: ca.crt and ca.key",
 		Args:  cobra.NoArgs,
@@ -61,7 +62,11 @@ func newCertsInitCommand(c *cli) *cobra.Command {
 					return fmt.Errorf("%s exists; pass another --certs-dir to create a second authority", path)
 				}
 			}
-			authority, err := certs.NewAuthority(flags.validity)
+			newAuthority := certs.NewAuthority
+			if isDevelopment {
+				newAuthority = certs.NewDevelopmentAuthority
+			}
+			authority, err := newAuthority(flags.validity)
 			if err != nil {
 				return err
 			}
@@ -71,6 +76,8 @@ func newCertsInitCommand(c *cli) *cobra.Command {
 			return c.printCertificates(stem + certExtension)
 		},
 	}, 10*year)
+	command.Flags().BoolVar(&isDevelopment, "development", false, "let its nodes set Config.Development on any address")
+	return command
 }
 
 func newCertsInstanceCommand(c *cli) *cobra.Command {

@@ -1,71 +1,265 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
+	"io"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
+// initPollInterval separates the attempts to reach nodes that are still starting.
+const initPollInterval = 250 * time.Millisecond
+
+type initFlags struct {
+	selectsAll, printsLock bool
+	replacedID             string
+	wait                   time.Duration
+}
+
+// initResult is the output of the command for one service.
+type initResult struct {
+	Service string `json:"service"`
+	// ID and Lock are empty in development mode.
+	ID   string `json:"id,omitempty"`
+	Lock string `json:"lock,omitempty"`
+	// IsCreated says that the command has drawn ID.
+	IsCreated bool `json:"created"`
+	// LockFile is empty with --print.
+	LockFile string `json:"lock_file,omitempty"`
+
+	isLockChanged bool
+}
+
 func newInitCommand(c *cli) *cobra.Command {
+	var flags initFlags
 	var isForced bool
 	command := &cobra.Command{
-		Use:   "init SERVICE",
-		Short: "Create the instances of a new service whose nodes are found through DNS",
-		Long: `Create the instances of a new service whose nodes are found through DNS. Run it once, after the first nodes have
-started, with the service's own certificate. It changes nothing for a service that has its instances. Nodes never
-do this themselves, because nodes that cannot see the existing ones would create the service a second time.
+		Use:   "init {SERVICE... | --all}",
+		Short: "Create a service, and write its lock file",
+		Long: `Create a service whose nodes are running, and write its lock file DIRECTORY.SERVICE.lock. Distribute that file with the
+directory: no instance runs without it, and other services need it to exchange calls with this one.
 
-Every other service of the directory must answer that it does not know this one. If some cannot, and you know that
-this service has never run, pass --force. That also works for listed nodes whose new databases wait for silent peers,
-and for single copies that wait after a reboot, if you know that their volumes were not rolled back.`,
-		Example:           "  callkernel init trucks --directory directory.yaml --ca ca.crt --cert certs/services/trucks.crt",
-		Args:              cobra.ExactArgs(1),
+The command is safe to repeat. For a service that exists, it reports the id, adds newly listed instances and writes the lock.
+It never creates a service of which it has a lock, or which a running node of any service knows by another id.
+
+After the loss of all disks and backups, --replace OLD_ID creates empty instances under a new id. Each is fenced until
+"callkernel recover".`,
+		Example: `  callkernel init --all --directory directory.yaml --ca certs/ca.crt --cert certs/operators/alice.crt
+  callkernel init trucks --print > trucks.lock`,
 		ValidArgsFunction: c.completeServiceName,
+		Args:              func(_ *cobra.Command, names []string) error { return flags.validateArguments(c, names) },
 		RunE: func(command *cobra.Command, names []string) error {
-			return c.initService(command.Context(), names[0], isForced)
+			if c.usesObserver(names, isForced) {
+				return c.initService(command.Context(), names[0], isForced)
+			}
+			return c.runChange(flags.initServices)(command, names)
 		},
 	}
+	command.Flags().BoolVar(&flags.selectsAll, "all", false, "use every service of the directory")
+	command.Flags().BoolVar(&flags.printsLock, "print", false, "print the lock instead of writing its file")
+	command.Flags().StringVar(&flags.replacedID, "replace", "", "declare that all disks of the service with `OLD_ID` are lost")
+	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "time to wait for the nodes to start and to create the instances")
 	command.Flags().BoolVar(&isForced, "force", false, "declare that no silent peer knows an earlier database of the service")
 	return command
 }
 
-func (c *cli) initService(ctx context.Context, name string, isForced bool) error {
-	snapshot, err := c.loadDirectory()
+func (f *initFlags) validateArguments(c *cli, names []string) error {
+	switch {
+	case f.selectsAll == (len(names) > 0):
+		return errors.New("name at least one service, or pass --all without a name")
+	case len(names) != 1 && f.replacedID != "":
+		return errors.New("--replace needs exactly one service")
+	case len(names) != 1 && f.printsLock && !c.isJSON:
+		return errors.New("--print needs exactly one service, or --json")
+	case f.wait <= 0:
+		return fmt.Errorf("--wait %s is not positive", f.wait)
+	case c.instanceNames != nil || c.serviceNames != nil:
+		return errors.New("init takes its services as arguments, not from --instance or --service")
+	case c.address != "":
+		return errors.New("init needs --directory instead of --address")
+	case f.replacedID != "":
+		_, err := directory.ParseServiceID(f.replacedID)
+		return err
+	}
+	return nil
+}
+
+func (f *initFlags) initServices(ctx context.Context, s *session, names []string) error {
+	snapshot, err := s.loadDirectory()
 	if err != nil {
 		return err
 	}
-	service, isListed := snapshot.GetService(name)
-	if !isListed {
-		return newExitError(exitUsage, "service %q is not in %s", name, c.directoryFile)
+	if names = slices.Compact(slices.Sorted(slices.Values(names))); f.selectsAll {
+		names = snapshot.ListAllServices()
 	}
-	options := node.Options{
-		Self: directory.Instance{Name: fmt.Sprintf("init-%016x", rand.Uint64()), Service: name}, ListenAddress: "localhost:0",
-		GetDirectory: func() *directory.Snapshot { return snapshot }, Subscribe: func(func()) func() { return func() {} },
-		Environment: base.GetEnvironment(ctx), Logger: slog.New(slog.DiscardHandler),
-	}
-	switch {
-	case c.isInsecure: // Plain TCP needs no credentials.
-	case c.caFile == "" || c.certFile == "":
-		return newExitError(exitUsage, "no credentials: pass --ca and the --cert of service %s, or --insecure for nodes without TLS", name)
-	default:
-		if options.Credentials, err = certs.LoadCredentials(c.caFile, c.certFile, c.getKeyFile()); err != nil {
-			return err
+	for _, name := range names {
+		if _, isListed := snapshot.GetService(name); !isListed {
+			return newExitError(exitUsage, "service %q is not in %s", name, s.directoryFile)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	if err := node.InitService(ctx, options, isForced); err != nil {
-		return err
+	results, failures := make([]initResult, len(names)), make([]error, len(names))
+	var group sync.WaitGroup
+	for index, name := range names {
+		group.Go(func() {
+			if results[index], failures[index] = f.initService(ctx, s, snapshot, name); failures[index] != nil {
+				results[index], failures[index] = initResult{}, fmt.Errorf("service %s: %w", name, failures[index])
+			}
+		})
 	}
-	return c.printResult(service, func(p *printer) {
-		p.printLine("Service %s has its %d instances.", name, len(snapshot.ListServiceNames(name)))
+	group.Wait()
+	results = slices.DeleteFunc(results, func(result initResult) bool { return result.Service == "" })
+	return errors.Join(append(failures, f.printResults(s, results))...)
+}
+
+func (f *initFlags) initService(ctx context.Context, s *session, snapshot *directory.Snapshot, name string) (initResult, error) {
+	result := initResult{Service: name}
+	previous, err := directory.LoadLock(s.directoryFile, name)
+	if err != nil {
+		return result, fmt.Errorf("%w. Restore that file, or delete it if the service's nodes run with their disks", err)
+	}
+	if err := checkAdminAddresses(snapshot, name); err != nil {
+		return result, err
+	}
+	service, _ := adminapi.Deployment{Services: s.knownServices}.GetService(name)
+	request := initRequest{service: service, snapshot: snapshot, previous: previous, replacedID: f.replacedID, deadline: time.Now().Add(f.wait)}
+	lock, err := request.obtainLock(ctx)
+	if lock == nil {
+		return result, err
+	}
+	result.ID, result.Lock, result.isLockChanged = lock.ID.String(), string(lock.Marshal()), !lock.Equals(previous)
+	result.IsCreated = !slices.Contains(request.knownIDs, result.ID) && (previous == nil || previous.ID != lock.ID) && !request.isAdopted
+	if f.printsLock {
+		return result, nil
+	}
+	if result.LockFile = directory.GetLockPath(s.directoryFile, name); result.isLockChanged {
+		if err := directory.SaveLock(s.directoryFile, lock); err != nil {
+			return result, fmt.Errorf("the service has id %s, but its lock is not saved: %w. Repeat the command with --print", lock.ID, err)
+		}
+	}
+	return result, nil
+}
+
+func checkAdminAddresses(snapshot *directory.Snapshot, name string) error {
+	service, _ := snapshot.GetService(name)
+	if service.AdminPort != 0 || slices.ContainsFunc(snapshot.ListNodes(name), func(node directory.Instance) bool { return node.AdminAddress != "" }) {
+		return nil
+	}
+	return newExitError(exitUsage, `the directory has no "admin_address" or "admin_port" for it. Serve the admin API on one of its nodes, `+
+		"or call Node.InitService there")
+}
+
+func (f *initFlags) printResults(s *session, results []initResult) error {
+	if f.printsLock && !s.isJSON {
+		for _, result := range results {
+			s.printNotice("%s", result.describeService())
+			if _, err := io.WriteString(s.stdout, result.Lock); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return s.printResult(results, func(p *printer) {
+		for _, result := range results {
+			if result.isLockChanged {
+				p.printLine("%s Distribute %s with the directory.", result.describeService(), result.LockFile)
+			} else {
+				p.printLine("%s", result.describeService())
+			}
+		}
 	})
+}
+
+func (r initResult) describeService() string {
+	switch {
+	case r.ID == "":
+		return fmt.Sprintf("Service %s sets Development, and needs no lock.", r.Service)
+	case r.IsCreated:
+		return fmt.Sprintf("Service %s was created with id %s.", r.Service, r.ID)
+	}
+	return fmt.Sprintf("Service %s exists with id %s.", r.Service, r.ID)
+}
+
+// initRequest is the work of the command on one service.
+type initRequest struct {
+	service  adminapi.Service
+	snapshot *directory.Snapshot
+	// previous is the content of the lock file, or nil.
+	previous   *directory.Lock
+	replacedID string
+	deadline   time.Time
+
+	// knownIDs are those that the nodes had before the request. isAdopted says that they have data without one.
+	knownIDs  []string
+	isAdopted bool
+}
+
+// obtainLock returns nil and no error in development mode. It repeats the request while the nodes are unreachable.
+func (r *initRequest) obtainLock(ctx context.Context) (*directory.Lock, error) {
+	for {
+		lock, err := r.askNodes(ctx, new(adminapi.Monitor).ListNodes(ctx, r.service))
+		code := base.GetCode(err)
+		if code != adminapi.CodeUnreachable && code != base.CodeStopped || time.Until(r.deadline) < initPollInterval {
+			return lock, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(initPollInterval):
+		}
+	}
+}
+
+// askNodes sends the request to the node that knows most about the service.
+func (r *initRequest) askNodes(ctx context.Context, nodes []adminapi.NodeStatus) (*directory.Lock, error) {
+	getRank := func(node adminapi.NodeStatus) int {
+		return len(node.Result.Membership.Lock) + len(node.Result.Membership.Deployment)
+	}
+	answered := slices.DeleteFunc(slices.Clone(nodes), func(node adminapi.NodeStatus) bool { return node.Error != nil })
+	if len(answered) == 0 {
+		return nil, findSilentNode(nodes)
+	}
+	slices.SortStableFunc(answered, func(a, b adminapi.NodeStatus) int { return cmp.Compare(getRank(b), getRank(a)) })
+	for _, node := range answered {
+		membership := node.Result.Membership
+		r.knownIDs = append(r.knownIDs, membership.Lock)
+		if hasData := slices.ContainsFunc(node.Result.Replicas, func(r base.ReplicaStats) bool { return r.HasData }); hasData && membership.Deployment == "" {
+			r.isAdopted = true
+		} else if membership.Formed {
+			r.knownIDs = append(r.knownIDs, membership.Deployment)
+		}
+	}
+	request := adminapi.InitRequest{Service: r.service.Name, Replace: r.replacedID, Timeout: max(time.Until(r.deadline), initPollInterval)}
+	if r.previous != nil {
+		request.Lock = string(r.previous.Marshal())
+	}
+	for _, node := range answered {
+		switch result, err := node.Controller.InitService(ctx, request); {
+		case errors.Is(err, adminapi.ErrUnknownRoute):
+		case err != nil || result.Lock == "":
+			return nil, err
+		default:
+			return directory.ParseLock("the lock from node "+node.Node, []byte(result.Lock))
+		}
+	}
+	return r.adoptReleasedService(nodes)
+}
+
+// findSilentNode returns the error of the first node that has not answered, or nil.
+func findSilentNode(nodes []adminapi.NodeStatus) error {
+	for _, node := range nodes {
+		if node.Error != nil {
+			return base.Errorf(node.Error.Code, "node %s: %s", cmp.Or(node.Node, "of its DNS name"), node.Error.Message)
+		}
+	}
+	return nil
 }

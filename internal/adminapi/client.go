@@ -68,9 +68,7 @@ func (c *Client) GetNodeStats(ctx context.Context) (base.NodeStats, error) {
 
 // ForceInstance implements NodeController.
 func (c *Client) ForceInstance(ctx context.Context, request ForceRequest) (struct{}, error) {
-	extended := *c
-	extended.options.Timeout += base.ForceElectionWait
-	return sendRequest[struct{}](ctx, &extended, forceRoute, request)
+	return sendRequest[struct{}](ctx, c.extendTimeout(base.ForceElectionWait), forceRoute, request)
 }
 
 // RecoverInstance implements NodeController. It has no timeout, since request.Timeout bounds each wait of the recovery.
@@ -177,7 +175,7 @@ func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body,
 	case json.Unmarshal(content, &failure) == nil && failure.Error != nil:
 		return failure.Error.Code == base.CodeMoved || failure.Error.Code == CodeUnreachable, failure.Error
 	case response.StatusCode == http.StatusNotFound:
-		return false, base.Errorf(CodeUnreachable, "%s does not have %s; it may run an earlier release", c.options.Address, request.URL.Path)
+		return false, base.Errorf(CodeUnreachable, "%s does not have %s; %w", c.options.Address, request.URL.Path, ErrUnknownRoute)
 	default:
 		return false, base.Errorf(CodeUnreachable, "%s sent an unexpected response: %s: %.100q", c.options.Address, response.Status, content)
 	}

@@ -52,6 +52,8 @@ type NodeController interface {
 	GetNodeStats(ctx context.Context) (base.NodeStats, error)
 	ForceInstance(ctx context.Context, request ForceRequest) (struct{}, error)
 	RecoverInstance(ctx context.Context, request RecoverRequest) (base.RecoveryReport, error)
+	InitService(ctx context.Context, request InitRequest) (InitResult, error)
+	ConfirmInstance(ctx context.Context, request ConfirmRequest) (struct{}, error)
 }
 
 // ForceRequest continues an instance that has no majority from the replica of the node that receives it.

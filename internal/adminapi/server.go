@@ -88,6 +88,8 @@ func (s Server) NewHandler() http.Handler {
 		mux.Handle(nodeRoute, s.requireOperator(func(request *http.Request, _ string) (any, error) { return s.Node.GetNodeStats(request.Context()) }))
 		mux.Handle(forceRoute, s.requireOperator(serveNodeChange(s, s.Node.ForceInstance)))
 		mux.Handle(recoverRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.RecoverInstance))))
+		mux.Handle(initRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.InitService))))
+		mux.Handle(confirmRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.ConfirmInstance))))
 	}
 	board := &dashboard{server: s, monitor: Monitor{MaxWait: statusWait}}
 	for route, serve := range map[string]endpoint{

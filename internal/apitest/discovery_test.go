@@ -82,13 +82,13 @@ func TestServiceFromDNSScalesWithItsRows(t *testing.T) {
 	defer cancel()
 	_, err = s.nodes[0].GetKernel(shortCtx)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	require.NoError(t, s.nodes[2].InitService(s.ctx))
+	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[2]))
 	requireRowCounts(1)
 
 	s.nodes = allNodes
 	s.startNode(3)
 	endIndex.Store(4)
-	require.NoError(t, s.nodes[3].InitService(s.ctx), "a second initialization changes nothing")
+	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[3]), "a second initialization changes nothing")
 	s.waitForKernelCounts(3, 1, 1, 1, 1)
 	requireRowCounts(2)
 

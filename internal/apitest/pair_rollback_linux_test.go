@@ -31,5 +31,5 @@ func TestRolledBackPairWaitsForThirdAddressInDNS(t *testing.T) {
 		addressCount.Store(int32(nodeCount))
 		service := callkernel.Service{Name: "payments", Instances: 1, Keyed: true, DNS: "payments.test.:" + port, Replicas: nodeCount}
 		require.NoError(t, s.configs[0].Directory.ReplaceWithServices([]callkernel.Service{service}))
-	}, func() { require.NoError(t, s.nodes[0].InitService(s.ctx)) })
+	}, func() { require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[0])) })
 }

@@ -23,8 +23,10 @@ type NodeStats struct {
 
 // MembershipStats is a node's copy of the record of its service.
 type MembershipStats struct {
-	// Deployment is the service's id in hexadecimal. It is empty until all nodes have agreed on one.
+	// Deployment is the service's id in hexadecimal. It is empty until the node has joined the service.
 	Deployment string `json:"deployment,omitempty"`
+	// Lock is the id in the lock that the node has accepted, or is empty. The node runs instances only while that equals Deployment.
+	Lock string `json:"lock,omitempty"`
 	// Formed says that the service's instances have been created.
 	Formed   bool              `json:"formed"`
 	Replicas int               `json:"replicas"`

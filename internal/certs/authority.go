@@ -12,8 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -23,6 +21,9 @@ import (
 const (
 	// clockSkewAllowance backdates a certificate, so that a host with a slow clock accepts it.
 	clockSkewAllowance = 24 * time.Hour
+
+	// developmentUnit is the organizational unit in the subject of a development authority.
+	developmentUnit = "callkernel development"
 
 	certificateBlockType = "CERTIFICATE"
 	certFileMode         = 0o644
@@ -46,9 +47,18 @@ func NewAuthority(validity time.Duration) (*Authority, error) {
 	return DeriveAuthority([]byte(rand.Text()+rand.Text()), validity)
 }
 
+// NewDevelopmentAuthority is NewAuthority for one whose nodes may use development mode on any address.
+func NewDevelopmentAuthority(validity time.Duration) (*Authority, error) {
+	return deriveAuthority([]byte(rand.Text()+rand.Text()), validity, []string{developmentUnit})
+}
+
 // DeriveAuthority creates an authority whose key and subject depend only on secret, so that hosts
 // that share secret trust each other's certificates. Whoever can guess secret has the key.
 func DeriveAuthority(secret []byte, validity time.Duration) (*Authority, error) {
+	return deriveAuthority(secret, validity, nil)
+}
+
+func deriveAuthority(secret []byte, validity time.Duration, organizationalUnits []string) (*Authority, error) {
 	scalar := sha256.Sum256(secret)
 	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
 	if err != nil {
@@ -56,7 +66,7 @@ func DeriveAuthority(secret []byte, validity time.Duration) (*Authority, error) 
 	}
 	pair, err := createKeyPair(&x509.Certificate{
 		// A unique subject distinguishes two authorities while one replaces the other.
-		Subject:  pkix.Name{CommonName: fmt.Sprintf("callkernel CA %.8x", sha256.Sum256(scalar[:]))},
+		Subject:  pkix.Name{CommonName: fmt.Sprintf("callkernel CA %.8x", sha256.Sum256(scalar[:])), OrganizationalUnit: organizationalUnits},
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true,
 	}, key, validity, nil)
@@ -154,28 +164,13 @@ func readKeyPair(certFile, keyFile string) (pair KeyPair, err error) {
 
 // WriteFiles creates or atomically replaces each file. Only the owner can read keyFile.
 func (p KeyPair) WriteFiles(certFile, keyFile string) error {
-	if err := replaceFile(keyFile, p.KeyPEM, keyFileMode); err != nil {
+	if err := base.ReplaceFile(keyFile, p.KeyPEM, keyFileMode); err != nil {
 		return err
 	}
-	return replaceFile(certFile, p.CertPEM, certFileMode)
+	return base.ReplaceFile(certFile, p.CertPEM, certFileMode)
 }
 
 // WriteCertFile creates or atomically replaces certFile, without writing the key.
 func (p KeyPair) WriteCertFile(certFile string) error {
-	return replaceFile(certFile, p.CertPEM, certFileMode)
-}
-
-func replaceFile(path string, content []byte, mode os.FileMode) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return nil
+	return base.ReplaceFile(certFile, p.CertPEM, certFileMode)
 }

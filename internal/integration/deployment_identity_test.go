@@ -72,7 +72,7 @@ func TestNodeOfAnotherDeploymentGetsNoRows(t *testing.T) {
 			staging.startNodes(3)
 			if !isStagingFormed {
 				staging.requireFor(3*time.Second, "staging holds nothing", func() bool { return staging.countReplicas(hasReplicaData) == 0 })
-				require.NoError(t, staging.nodes[4].InitService(staging.ctx))
+				require.NoError(t, kerneltest.RequestInit(staging.ctx, staging.nodes[4]))
 			}
 			production.waitUntil("production reports the foreign node", func() bool {
 				return strings.Contains(production.nodes[0].GetStats().Problem, "belong to another deployment")

@@ -69,7 +69,7 @@ func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1, 2)
-	require.NoError(t, s.nodes[0].InitService(s.ctx))
+	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[0]))
 	s.waitUntil("the node names the missing instances", func() bool {
 		for index, node := range s.nodes[:3] {
 			for _, replica := range node.GetStats().Replicas {
@@ -122,7 +122,7 @@ func TestServiceThatAPeerKnowsIsNotFormedAgain(t *testing.T) {
 			}
 			s.startNodes(0, 1, 2)
 			if settings.DNS != "" {
-				require.ErrorContains(t, s.nodes[1].InitService(s.ctx), "has run before, as node shop-1 knows")
+				require.ErrorContains(t, kerneltest.RequestInit(s.ctx, s.nodes[1]), "has run before, as node shop-1 knows")
 			}
 			s.waitUntil("the node explains the refusal", func() bool {
 				require.Zero(t, s.countReplicas(hasReplicaData))

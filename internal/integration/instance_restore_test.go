@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestDiskImageFromBeforeReplicationNeverLeadsAlone(t *testing.T) {
@@ -50,7 +51,7 @@ func TestLostInstanceIsRestoredOnOneNodeWhileTheOthersRun(t *testing.T) {
 		s.deleteDisk(index)
 	}
 	s.startNodes(holders...)
-	require.NoError(t, s.nodes[holders[0]].InitService(s.ctx))
+	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[holders[0]]))
 	s.waitUntil("the node asks for a restore", func() bool {
 		require.Zero(t, s.countReplicas(isLost))
 		return strings.Contains(s.nodes[holders[0]].GetStats().Problem, "has a replica of ledger.0")

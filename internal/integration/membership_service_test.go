@@ -163,7 +163,7 @@ func (s *ledgerService) formService(indexes ...int) {
 	if len(s.otherEntries) > 0 { // Those have not started yet.
 		require.NoError(s.t, s.nodes[indexes[0]].ForceInitService(s.ctx))
 	} else if s.settings.DNS != "" {
-		require.NoError(s.t, s.nodes[indexes[0]].InitService(s.ctx))
+		require.NoError(s.t, kerneltest.RequestInit(s.ctx, s.nodes[indexes[0]]))
 	}
 	s.waitForCopies(min(len(indexes), 3))
 }

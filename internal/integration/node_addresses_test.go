@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 	"github.com/stretchr/testify/require"
 )
 
@@ -27,7 +28,7 @@ func TestNodesWithTwoAddressesFormAndScale(t *testing.T) {
 	}
 	s.publishNodes(0, 1, 2, 100, 101, 102)
 	s.startNodes(0, 1, 2)
-	require.NoError(t, s.nodes[0].InitService(s.ctx))
+	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[0]))
 	s.recordEntries(1)
 	s.publishNodes(0, 1, 2, 3, 100, 101, 102, 103)
 	s.startNodes(3)

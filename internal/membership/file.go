@@ -33,64 +33,77 @@ type envelope struct {
 	Content  json.RawMessage `json:"content"`
 }
 
-// content has the format's version inside the checksum, so that damage cannot pass for a later format.
-type content struct {
+// header is part of the content, and so inside the checksum, so that damage cannot pass for a later format.
+type header struct {
 	Version int `json:"version"`
-	Stored
 }
 
 // Load reads the file in directory. It returns fs.ErrNotExist without one, base.CodeCorrupt for a damaged one, and
 // base.CodeUnsupportedVersion for one of a later release.
 func Load(files base.FileSystem, directory string) (Stored, error) {
-	return loadFile(files, filepath.Join(directory, fileName))
+	return loadRecord(files, filepath.Join(directory, fileName))
 }
 
 // LoadDeployment returns the second copy of the deployment id in directory, or 0 if that cannot be read.
 func LoadDeployment(files base.FileSystem, directory string) uint64 {
-	stored, _ := loadFile(files, filepath.Join(directory, deploymentFileName)) // The next Save replaces it.
+	stored, _ := loadRecord(files, filepath.Join(directory, deploymentFileName)) // The next Save replaces it.
 	return stored.Record.Deployment
 }
 
-func loadFile(files base.FileSystem, path string) (Stored, error) {
+func loadRecord(files base.FileSystem, path string) (stored Stored, err error) {
+	if err := loadFile(files, path, &stored); err != nil {
+		return Stored{}, err
+	}
+	if err := stored.Record.Validate(); err != nil {
+		return Stored{}, base.Errorf(base.CodeCorrupt, "%s: %w", path, err)
+	}
+	return stored, nil
+}
+
+// loadFile decodes the content of the file at path into target.
+func loadFile(files base.FileSystem, path string, target any) error {
 	file, err := files.OpenFile(path)
 	if err != nil {
-		return Stored{}, err
+		return err
 	}
 	defer file.Close()
 	size, err := file.Size()
 	if err != nil {
-		return Stored{}, err
+		return err
 	}
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, size))
 	if err != nil {
-		return Stored{}, err
+		return err
 	}
 	var outer envelope
 	if err := json.Unmarshal(data, &outer); err != nil || xxhash.Sum64(outer.Content) != outer.Checksum {
-		return Stored{}, base.Errorf(base.CodeCorrupt, "%s does not match its checksum", path)
+		return base.Errorf(base.CodeCorrupt, "%s does not match its checksum", path)
 	}
-	var decoded content
-	err = json.Unmarshal(outer.Content, &decoded)
-	if decoded.Version != formatVersion {
-		return Stored{}, base.Errorf(base.CodeUnsupportedVersion, "%s has format %d, and this build reads format %d", path, decoded.Version, formatVersion)
+	var decoded header
+	if err := json.Unmarshal(outer.Content, &decoded); err != nil || decoded.Version != formatVersion {
+		return base.Errorf(base.CodeUnsupportedVersion, "%s has format %d, and this build reads format %d", path, decoded.Version, formatVersion)
 	}
-	if err = errors.Join(err, decoded.Record.Validate()); err != nil {
-		return Stored{}, base.Errorf(base.CodeCorrupt, "%s: %w", path, err)
+	if err := json.Unmarshal(outer.Content, target); err != nil {
+		return base.Errorf(base.CodeCorrupt, "%s: %w", path, err)
 	}
-	return decoded.Stored, nil
+	return nil
 }
 
 // Save replaces the file in directory atomically and durably.
 func Save(files base.FileSystem, directory string, stored Stored) error {
-	err := saveFile(files, directory, fileName, stored)
+	content := struct {
+		header
+		Stored
+	}{header{formatVersion}, stored}
+	err := saveFile(files, directory, fileName, content)
 	if id := stored.Record.Deployment; err != nil || id == 0 || id == LoadDeployment(files, directory) {
 		return err
 	}
-	return saveFile(files, directory, deploymentFileName, stored)
+	return saveFile(files, directory, deploymentFileName, content)
 }
 
-func saveFile(files base.FileSystem, directory, name string, stored Stored) error {
-	encoded, _ := json.Marshal(content{formatVersion, stored})        // Its types cannot fail.
+func saveFile(files base.FileSystem, directory, name string, content any) error {
+	encoded, _ := json.Marshal(content)                               // Its types cannot fail.
 	data, _ := json.Marshal(envelope{xxhash.Sum64(encoded), encoded}) // The same.
 	path := filepath.Join(directory, name)
 	temporaryPath := path + ".new"

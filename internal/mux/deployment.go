@@ -3,6 +3,7 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -30,6 +31,17 @@ func (m *Mux) SetDeployment(id uint64) {
 			}
 			if l.isMultiplexed && l.deployment != 0 && m.sharedLinks[linkKey{l.node, l.isInternal}] == nil {
 				m.shareLink(l)
+			}
+		}
+	})
+}
+
+// LeaveDeployment follows SetDeployment with 0, and closes the links to the nodes of the former deployment.
+func (m *Mux) LeaveDeployment() {
+	m.updateFromEndpoint(func(due *events) {
+		for _, l := range m.listOpenLinks() {
+			if l.service == m.options.Service && l.node != m.options.Node {
+				m.closeLink(l, net.ErrClosed, due)
 			}
 		}
 	})
@@ -87,6 +99,9 @@ func (m *Mux) findDeployment(service string) uint64 {
 	if service == m.options.Service {
 		return m.deployment
 	}
+	if m.options.UsesLocks {
+		return m.findLockedID(service)
+	}
 	var addresses []string
 	if settings, _ := m.options.GetDirectory().GetService(service); settings.DNS != "" {
 		addresses, _ = m.options.ListAddresses(settings) // A failed lookup keeps the last answer.
@@ -115,5 +130,5 @@ func (m *Mux) checkJoined(l *link, endpoint *Endpoint) error {
 	if m.isUnjoined(l) && endpoint.name != "/"+ReportProtocol {
 		return fmt.Errorf("node %q has not joined deployment %016x", m.options.Node, l.deployment)
 	}
-	return nil
+	return m.checkLock(l)
 }

@@ -24,7 +24,7 @@ type linkConfirmation struct {
 }
 
 func (m *Mux) needsConfirmation(l *link) bool {
-	return !l.isConfirmed && l.deployment != 0 && l.service != m.options.Service && base.IsAddress(l.dialedTarget)
+	return !m.options.UsesLocks && !l.isConfirmed && l.deployment != 0 && l.service != m.options.Service && base.IsAddress(l.dialedTarget)
 }
 
 // confirmDeployment reports whether l may carry streams. It closes l if other nodes of its service contradict its id.

@@ -48,7 +48,7 @@ func (m *Mux) checkDigests(l *link) error {
 }
 
 func (m *Mux) computeDigests(l *link) (digests directoryDigests) {
-	if own, _ := m.options.GetDirectory().GetService(m.options.Service); own.DNS == "" || l.service == m.options.Service {
+	if own, _ := m.options.GetDirectory().GetService(m.options.Service); m.options.UsesLocks || own.DNS == "" || l.service == m.options.Service {
 		return digests
 	}
 	if digests.sender = m.hashLocation(m.options.Service, m.options.Node); l.isMultiplexed {

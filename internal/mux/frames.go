@@ -47,6 +47,11 @@ type controlFrame struct {
 	health LinkHealth
 	// digests is zero from a release that does not send it.
 	digests directoryDigests
+	// usesLocks is false from b445def9, which sends neither of the next two fields.
+	usesLocks bool
+	// expectedID is the id in the sender's lock of the receiver's service, or 0. hasExpectedID says that the sender knows that service.
+	expectedID    uint64
+	hasExpectedID bool
 
 	streamID uint64
 	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
@@ -80,9 +85,13 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 			binenc.Uint(c, &f.health.BrokenLinkCount)
 			c.Bool(&f.health.IsVacated)
 		}
-		if f.digests.sender != 0 || c.IsDecoding() && len(c.Buffer()) > 0 {
+		if f.digests.sender != 0 || f.usesLocks || c.IsDecoding() && len(c.Buffer()) > 0 {
 			binenc.Uint(c, &f.digests.sender)
 			binenc.Uint(c, &f.digests.receiver)
+		}
+		if f.usesLocks = f.usesLocks || c.IsDecoding() && len(c.Buffer()) > 0; f.usesLocks {
+			c.Bool(&f.hasExpectedID)
+			binenc.Uint(c, &f.expectedID)
 		}
 	case kindOpen, kindAccept:
 		binenc.Uint(c, &f.streamID)

@@ -109,11 +109,16 @@ func (m *Mux) detach(s *stream, due *events) {
 	delete(l.streams, s.id)
 	switch {
 	case l.isClosed:
+	case m.isDialedForDirectStream(l, s):
+		m.closeLink(l, net.ErrClosed, due)
 	case l.isMultiplexed:
 		l.sendControl(controlFrame{kind: kindClose, streamID: s.id})
-	case s.id == directStreamID:
-		m.closeLink(l, net.ErrClosed, due)
 	}
+}
+
+// isDialedForDirectStream reports whether l has no use after ended. Two pinned nodes dial a new link for each direct stream.
+func (m *Mux) isDialedForDirectStream(l *link, ended *stream) bool {
+	return ended.id == directStreamID && (!l.isMultiplexed || m.options.UsesLocks && m.options.IsPinned && m.pinnedNodes[l.node] && len(l.streams) == 0)
 }
 
 func (s *stream) stopAlarm() {
@@ -167,7 +172,9 @@ func (m *Mux) endStream(s *stream, cause error, due *events) {
 	if !s.isOpen && s.endpoint.dialsInstances {
 		m.noteDialFailure(s)
 	}
-	m.closeStream(s, cause, due)
+	if m.closeStream(s, cause, due); m.isDialedForDirectStream(s.link, s) {
+		m.closeLink(s.link, net.ErrClosed, due)
+	}
 }
 
 func (s *stream) deliver(event func(base.NetworkHandler)) {
@@ -205,6 +212,10 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 		return
 	}
 	if !m.confirmDeployment(s.link, due) {
+		return
+	}
+	if s.id == directStreamID {
+		m.openStream(s, due)
 		return
 	}
 	frame := controlFrame{kind: kindOpen, streamID: s.id, from: s.endpoint.name, to: s.endpoint.name, term: s.endpoint.term}

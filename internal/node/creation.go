@@ -44,7 +44,12 @@ func (n *Node) createGroups() {
 	}
 	for _, name := range n.listCreatableInstances(missing) {
 		requested[name] = true
-		if !state.requested[name] {
+		switch {
+		case state.requested[name]:
+		case n.usesLocks && creation == replication.CreateEmpty && n.isNewInstance(name) && (!n.record.IsRestored || n.getPublishedLock() != nil):
+			n.noteCreation()
+			n.replicas.CreateFirstGroup(name)
+		default:
 			n.replicas.CreateGroup(name, creation)
 		}
 	}
@@ -74,6 +79,9 @@ func (n *Node) listCreatableInstances(missing []string) []string {
 		}
 	}
 	return slices.DeleteFunc(missing, func(name string) bool {
+		if n.usesLocks && !n.isNewInstance(name) && !n.mayRestoreInstance(name) {
+			return true
+		}
 		if slices.Contains(n.formation.restored, name) {
 			return n.chooseRestorer(name, true, restorers[name]) != self
 		}
@@ -85,6 +93,9 @@ func (n *Node) listCreatableInstances(missing []string) []string {
 // single copy, which is recovered like any other.
 func (n *Node) mayCreateOwnGroup() bool {
 	self := n.options.Self.Name
+	if n.usesLocks {
+		return n.formation.ownCreation != 0 && n.isFormed() && (n.isNewInstance(self) || n.mayRestoreInstance(self))
+	}
 	return n.formation.ownCreation != 0 && (!n.record.HasInstance(self) || slices.Contains(n.formation.restored, self) || n.getReplicaCount() == 1)
 }
 
@@ -98,7 +109,7 @@ func (n *Node) listAwaitedNodes() (awaited []string) {
 			awaited = append(awaited, name)
 		}
 	}
-	if !n.record.HasInstance(self) && (n.formation.ownCreation != replication.CreateEmpty || len(order)-len(awaited) >= count) {
+	if !n.hasExisted(self) && (n.formation.ownCreation != replication.CreateEmpty || len(order)-len(awaited) >= count) {
 		return nil
 	}
 	return awaited

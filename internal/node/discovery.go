@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
 const (
@@ -17,8 +17,6 @@ const (
 	lookupInterval = time.Second
 	lookupTimeout  = 10 * time.Second
 )
-
-var errLookupPending = errors.New("its DNS name is being looked up")
 
 // discovery caches the addresses of the services that have a DNS name. It looks a name up only while that is in use,
 // and keeps the last answer through a failure of DNS.
@@ -44,7 +42,7 @@ func (d *discovery) listAddresses(service directory.Service) ([]string, error) {
 	defer d.mutex.Unlock()
 	answer := d.answers[service.DNS]
 	if answer == nil {
-		answer = &dnsAnswer{err: errLookupPending, expiresAt: 1}
+		answer = &dnsAnswer{err: mux.ErrLookupPending, expiresAt: 1}
 		d.answers[service.DNS] = answer
 	}
 	if answer.expiresAt != 0 && answer.expiresAt <= d.scheduler.Now().Monotonic {

@@ -66,7 +66,7 @@ const surveyTimeout = 2 * time.Second
 // recordKnownServices lets the node answer the survey of a service that the instance of opened has met. It delays no failover.
 func (n *Node) recordKnownServices(ctx context.Context, opened *engine.Engine) {
 	snapshot := n.options.GetDirectory()
-	if !slices.ContainsFunc(snapshot.ListServices(), func(s directory.Service) bool { return s.Instances > 0 && s.Name != n.options.Self.Service }) {
+	if n.usesLocks || !slices.ContainsFunc(snapshot.ListServices(), func(s directory.Service) bool { return s.Instances > 0 && s.Name != n.options.Self.Service }) {
 		n.noteChannelsRead()
 		return
 	}
@@ -196,7 +196,8 @@ func (n *Node) chooseDeployment() uint64 {
 // isRecordChooser reports whether the record lacks an id or this release's database format, and this is the first of its nodes
 // that is not dead.
 func (n *Node) isRecordChooser() bool {
-	if !n.hasRecord() || n.record.Deployment != 0 && n.record.DatabaseFormat >= record.FormatVersion || n.record.Formation == membership.Unformed {
+	if !n.hasRecord() || n.record.Deployment != 0 && n.record.DatabaseFormat >= record.FormatVersion || n.record.Formation == membership.Unformed ||
+		n.usesLocks && n.record.Deployment == 0 {
 		return false
 	}
 	index := slices.IndexFunc(n.record.Nodes, func(node membership.Node) bool { return node.State != membership.Dead })
@@ -235,6 +236,9 @@ func (n *Node) startRecord(service directory.Service) {
 
 // awaitsInit reports whether only a request of InitService or the answer of another service is missing for the service to form.
 func (n *Node) awaitsInit() bool {
+	if n.usesLocks {
+		return n.awaitsFirstLock()
+	}
 	return n.record.Formation == membership.Unformed && (n.getService().DNS != "" || len(n.findSilentServices()) > 0) &&
 		n.canStartFormation() && n.findWitness() == ""
 }
@@ -273,7 +277,7 @@ func (n *Node) recordSiblingsOfBackup() {
 func (n *Node) recordOwnInstances() {
 	var added membership.Record
 	for name, status := range n.statuses {
-		if status.HasData && !status.IsForming && !n.record.HasInstance(name) {
+		if status.HasData && !status.IsForming && (status.HasQuorum || !n.usesLocks) && !n.record.HasInstance(name) {
 			added.Instances = append(added.Instances, name)
 		}
 	}

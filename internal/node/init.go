@@ -2,97 +2,213 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
-// InitService forms the instances of a service that has a DNS name, unless they exist, and waits for that. isForced declares that
-// no silent peer knows an earlier database of the service. It applies to any service, and also waits until the instances are confirmed.
-func (n *Node) InitService(ctx context.Context, isForced bool) error {
-	if n.getService().DNS == "" && !isForced {
-		return base.Errorf(base.CodeInvalidArgument, `service %q has no "dns" name, so it needs no initialization`, n.options.Self.Service)
+// probeTimeout is how long InitService waits for the nodes of other services that neither answer nor refuse a connection.
+const probeTimeout = 2 * time.Second
+
+// InitOptions configures InitService.
+type InitOptions struct {
+	// ReplacedID is an id of the service whose disks are all lost, or 0.
+	ReplacedID directory.ServiceID
+	// Lock is a lock of the service that the node may not have received, or nil.
+	Lock *directory.Lock
+}
+
+// initCall is one call of InitService. Node.mutex guards it.
+type initCall struct {
+	options   InitOptions
+	startTime time.Duration
+	probe     *mux.ServiceProbe
+	// request is nil until the call has something to ask of the nodes.
+	request *initRequest
+	// foundersPresentTime is when no founder was last missing.
+	foundersPresentTime time.Duration
+	// conflict names a node that stores another id. It ends the call only once the node knows that it cannot join that id.
+	conflict error
+}
+
+// InitService creates the instances of the directory that have never existed, and returns the service's lock. In development mode,
+// it waits for the service and returns nil.
+func (n *Node) InitService(ctx context.Context, options InitOptions) (lock *directory.Lock, _ error) {
+	if !n.usesLocks {
+		return n.initWithoutLocks(ctx, options)
 	}
-	countRequest := func(delta int) {
-		if n.initCount += delta; isForced {
-			n.formation.forcedInitCount += delta
-		}
+	if options.Lock != nil && options.Lock.Service != n.options.Self.Service {
+		return nil, base.Errorf(base.CodeInvalidArgument, "node %s belongs to service %s, not to %s", n.options.Self.Name, n.options.Self.Service,
+			options.Lock.Service)
 	}
-	n.update(func() { countRequest(1) })
-	defer n.update(func() { countRequest(-1) })
+	call := &initCall{options: options, startTime: n.getTime(), foundersPresentTime: n.getTime(), probe: n.mux.NewServiceProbe()}
+	n.update(func() { n.init.calls = append(n.init.calls, call) })
+	defer n.update(func() {
+		n.init.calls = slices.DeleteFunc(n.init.calls, func(other *initCall) bool { return other == call })
+	})
 	var refusal error
-	var unconfirmed []string
 	err := n.waitUntil(ctx, &n.waiters, func() bool {
-		if witness := n.findWitness(); witness != "" && !n.isFormed() {
-			refusal = base.Errorf(base.CodeFenced, "%s", n.explainWitness(witness))
-			return true
-		}
-		if !isForced {
+		if n.options.IsDevelopment {
 			return n.isFormed()
 		}
-		unconfirmed = n.listUnconfirmedInstances()
-		return len(unconfirmed) == 0
+		lock, refusal = n.advanceInit(call)
+		return lock != nil || refusal != nil
 	})
 	switch {
 	case err == nil:
-		return refusal
-	case len(unconfirmed) > 0:
-		return fmt.Errorf("%w: no node has started %s on a confirmed database%s", err, formatNames(unconfirmed), n.describeProblem())
+		return lock, refusal
+	case call.conflict != nil:
+		return nil, call.conflict
 	}
-	return fmt.Errorf("%w%s", err, n.describeProblem())
+	return nil, fmt.Errorf("%w%s", err, n.describeProblem())
 }
 
-// isInitForced reports whether this process, or a connected one, waits in InitService with isForced. The declaration ends with that
-// call, so it cannot apply to a later loss of the disks.
-func (n *Node) isInitForced() bool {
-	return n.formation.forcedInitCount > 0 || slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {
-		// Without an instance count, a node speaks only for its own instance.
-		return conn.report.ForcesInit && conn.report.Layout == n.layout && (conn.report.IsObserver || n.getService().Instances > 0)
-	})
+// advanceInit updates the request of call. It returns neither a lock nor an error while the call has to wait.
+func (n *Node) advanceInit(call *initCall) (*directory.Lock, error) {
+	lock, replacedIDs, err := n.findExistingLock(call.options)
+	if err != nil {
+		return nil, err
+	}
+	request := initRequest{DiscardedID: n.chooseDiscardedID(call, lock)}
+	if err := n.checkReplacement(call.options.ReplacedID); err != nil {
+		return nil, err
+	}
+	request.IsApproved, call.conflict = n.checkStoredIDs(call, lock, replacedIDs)
+	hasID := n.record.Deployment != 0 && n.getDiskID() != request.DiscardedID
+	if call.conflict != nil && (hasID || lock != nil || n.mayDrawID()) {
+		return nil, call.conflict
+	}
+	names := n.options.GetDirectory().ListServiceNames(n.options.Self.Service)
+	if len(names) == 0 {
+		return nil, base.Errorf(base.CodeInvalidArgument, "service %s is not in the directory of node %s", n.options.Self.Service, n.options.Self.Name)
+	}
+	if n.getService().Instances == 0 && request.IsApproved {
+		request.Instances = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !n.isUncreated(name, lock) })
+	}
+	isCreated := hasID && n.isFormed() && len(request.Instances) == 0 && n.record.savedDigest == n.record.digest
+	switch {
+	case !request.IsApproved:
+	case lock != nil && (!hasID || lock.InstanceCount > 0):
+		return lock.WithReplaced(replacedIDs...), nil
+	case lock != nil && len(request.Instances) == 0:
+		return lock.WithInstances(names...).WithReplaced(replacedIDs...), nil
+	case isCreated:
+		return n.options.GetDirectory().NewLock(n.options.Self.Service, n.getDiskID()).WithReplaced(replacedIDs...), nil
+	}
+	n.publishRequest(call, request)
+	return nil, nil //nolint:nilnil // The call continues.
 }
 
-func (n *Node) declareFirstStarts() {
-	for _, running := range n.listRunningInstances() {
-		if running.engine.IsUnconfirmed() && n.isInitForced() {
-			running.engine.DeclareFirstStart()
+func (n *Node) publishRequest(call *initCall, request initRequest) {
+	if previous := call.request; previous == nil || previous.DiscardedID != request.DiscardedID || previous.IsApproved != request.IsApproved ||
+		!slices.Equal(previous.Instances, request.Instances) {
+		call.request = &request
+		n.signal.Notify()
+	}
+}
+
+// findExistingLock returns the merge of the node's lock and that of options, or nil if there is none or options replaces it. replacedIDs
+// are the ids that the resulting lock has to replace.
+func (n *Node) findExistingLock(options InitOptions) (lock *directory.Lock, replacedIDs []directory.ServiceID, err error) {
+	service := n.options.Self.Service
+	if lock = n.getLock(); n.locks.foreignID != 0 {
+		return nil, nil, n.checkDiskID()
+	}
+	if options.Lock != nil {
+		if lock, err = lock.Merge(options.Lock); err != nil {
+			return nil, nil, base.Errorf(base.CodeWrongDatabase, "the lock file of service %s contradicts the lock of node %s: %w", service, n.options.Self.Name, err)
 		}
 	}
+	if options.ReplacedID != 0 {
+		replacedIDs = append(replacedIDs, options.ReplacedID)
+	}
+	switch id := n.getDiskID(); {
+	case lock == nil:
+		return nil, replacedIDs, nil
+	case lock.ID == options.ReplacedID:
+		return nil, append(replacedIDs, lock.Replaces...), nil
+	case id != 0 && id != lock.ID && n.holdsData():
+		return nil, nil, base.Errorf(base.CodeWrongDatabase, "the disk of node %s has id %s of service %s, but the lock has %s. If an earlier "+
+			`"init --replace %[4]s" has not finished, repeat it. Otherwise use the lock of these disks, or the disks of that lock`,
+			n.options.Self.Name, id, service, lock.ID)
+	}
+	return lock, append(replacedIDs, lock.Replaces...), nil
 }
 
-// findConfirmedInstances returns the instances that some node has just run on a confirmed database.
-func (n *Node) findConfirmedInstances() map[string]bool {
-	isConfirmed := map[string]bool{}
-	for _, running := range n.listRunningInstances() {
-		isVerified := running.isReady() || n.isPinned() && n.pinned.current.Load() == running.engine
-		isConfirmed[running.name] = isVerified && !running.engine.IsUnconfirmed()
+// chooseDiscardedID returns the replaced id, or that of a formation which cannot finish because a founder has left the directory or DNS.
+func (n *Node) chooseDiscardedID(call *initCall, lock *directory.Lock) directory.ServiceID {
+	isMissing := func(node membership.Node) bool { return !n.members.isHeard(node.Name) && !n.isListed(node) }
+	if lock != nil || n.record.Formation != membership.Forming || n.record.IsRestored || !n.members.hasHeardAllNodes() ||
+		!slices.ContainsFunc(n.record.Nodes, isMissing) {
+		call.foundersPresentTime = n.getTime()
 	}
-	for _, m := range n.members.listMembers(responseTimeout) {
-		for _, run := range m.report.Running {
-			isConfirmed[run.Instance] = isConfirmed[run.Instance] || run.IsReady && !run.IsUnconfirmed
+	switch {
+	case n.getTime()-call.foundersPresentTime >= responseTimeout:
+		return n.getDiskID()
+	case call.request != nil && call.request.DiscardedID != 0:
+		return call.request.DiscardedID
+	}
+	return call.options.ReplacedID
+}
+
+// checkReplacement refuses to replace an id under which a node that responds may hold commits.
+func (n *Node) checkReplacement(id directory.ServiceID) error {
+	var holders []string
+	if id != 0 && n.getDiskID() == id && n.holdsData() {
+		holders = append(holders, n.options.Self.Name)
+	}
+	for _, conn := range n.members.conns {
+		if r := &conn.report; id != 0 && r.Deployment == uint64(id) && len(r.Held) > 0 {
+			holders = append(holders, r.Node)
 		}
 	}
-	return isConfirmed
+	if len(holders) == 0 {
+		return nil
+	}
+	slices.Sort(holders)
+	return base.Errorf(base.CodeInvalidArgument, `service %s with id %s is not replaced, because these nodes hold replicas of it: %s. `+
+		`Follow "callkernel status", which names each instance that needs a restore`, n.options.Self.Service, id, formatNames(slices.Compact(holders)))
 }
 
-// listUnconfirmedInstances returns the instances that a forced InitService of this process still waits for.
-func (n *Node) listUnconfirmedInstances() []string {
-	isConfirmed, names := n.findConfirmedInstances(), []string{n.options.Self.Name}
-	if n.options.IsObserver || n.getService().Instances > 0 {
-		names = slices.Clone(n.options.GetDirectory().ListServiceNames(n.options.Self.Service))
+// checkStoredIDs compares the service's id with those in the locks of the other nodes and services. It needs no answer for a call
+// that only reports or extends lock.
+func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs []directory.ServiceID) (isApproved bool, _ error) {
+	service, replacedID := n.options.Self.Service, call.options.ReplacedID
+	if lock != nil && (replacedID == 0 || slices.Contains(lock.Replaces, replacedID)) {
+		return true, nil
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return isConfirmed[name] })
+	ids, isComplete := call.probe.CollectIDs()
+	for _, conn := range n.members.conns {
+		if conn.report.LockID != 0 && (conn.IsOutbound() || conn.node != "") {
+			ids[conn.report.Node] = conn.report.LockID
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(ids)) {
+		if id := ids[node]; id != n.getDiskID() && (lock == nil || id != lock.ID) && !slices.Contains(replacedIDs, id) {
+			return false, base.Errorf(base.CodeWrongDatabase, "node %s knows service %s by id %s, so it is not created again. Start its nodes with "+
+				`their disks and that lock. If all disks are lost, restore the backups under that lock, or run "callkernel init %[2]s --replace %[3]s"`,
+				node, service, id)
+		}
+	}
+	isApproved = isComplete || n.getTime()-call.startTime >= probeTimeout
+	if isApproved && lock != nil && !slices.Contains(slices.Collect(maps.Values(ids)), replacedID) {
+		return false, base.Errorf(base.CodeInvalidArgument, "the lock of service %s has id %s, and no node that responds stores the id %s that is to be replaced",
+			service, lock.ID, replacedID)
+	}
+	return isApproved, nil
 }
 
-// InitService is Node.InitService for a process that is not a node of the service. It holds no files, and DNS does not
-// list it, so the nodes only read its request.
-func InitService(ctx context.Context, options Options, isForced bool) error {
-	options.IsObserver = true
-	n := newNode(options)
-	err := n.start(false)
-	if err == nil {
-		err = n.InitService(ctx, isForced)
+// isUncreated reports whether neither lock, which may be nil, nor a node knows that the listed instance has existed.
+func (n *Node) isUncreated(instance string, lock *directory.Lock) bool {
+	if lock != nil && (lock.HasInstance(instance) || lock.IsRemoved(instance)) || n.record.HasInstance(instance) {
+		return false
 	}
-	return errors.Join(err, n.close())
+	m := n.members.findHeard(instance)
+	return m == nil || m.report.RecordDigest != 0 // A single copy of b445def9 has no record.
 }

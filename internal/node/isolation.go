@@ -19,7 +19,7 @@ var errIsolated = errors.New("most instances of this deployment are fenced, and 
 func (f *failures) wasFenced() bool { return base.GetCode(f.problem) == base.CodeFenced }
 
 func (n *Node) updateIsolation() {
-	isIsolated := len(n.members.foreignTargets) > 0 && n.areMostInstancesFenced()
+	isIsolated := !n.usesLocks && len(n.members.foreignTargets) > 0 && n.areMostInstancesFenced()
 	if isIsolated == n.isIsolated {
 		return
 	}

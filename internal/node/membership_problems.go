@@ -15,6 +15,10 @@ func (n *Node) explainMembership() string {
 	if !n.hasRecord() && !n.options.IsObserver {
 		return ""
 	}
+	if n.usesLocks {
+		return cmp.Or(n.explainCreation(), n.explainOwnLock(), n.explainForeignNodes(), n.explainOutdatedNodes(), n.explainLostInstances(),
+			n.explainNodeShortage(), n.explainLockErrors(), n.explainUnlockedServices())
+	}
 	if !n.isFormed() {
 		return n.explainFormation()
 	}

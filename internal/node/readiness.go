@@ -109,6 +109,12 @@ func (n *Node) hasSingleCopyPeer() bool {
 
 func (n *Node) explainOwnReplicas() string {
 	self, hasBeenReady := n.options.Self.Name, n.health.report.HasBeenReady
+	if n.usesLocks && n.awaitsFirstLock() {
+		return ""
+	}
+	if err := n.checkDiskID(); err != nil && n.usesLocks {
+		return err.(*base.Error).Message
+	}
 	if own := n.instances[self]; (n.isPinned() || n.replicas == nil) && (own == nil || !own.isReady()) {
 		return fmt.Sprintf("instance %s has not started", self)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 )
 
@@ -121,8 +122,8 @@ func (n *Node) loadRecord() error {
 
 func (n *Node) saveRecord() {
 	record := &n.record
-	if record.isSaving || record.digest == record.savedDigest || record.Formation == membership.Unformed || n.getTime() < record.nextSaveTime ||
-		n.awaitsDepartedNode() {
+	if record.isSaving || record.digest == record.savedDigest || n.getTime() < record.nextSaveTime ||
+		!n.init.isDiscarding && (record.Formation == membership.Unformed || n.awaitsDepartedNode()) {
 		return
 	}
 	record.isSaving = true
@@ -215,7 +216,8 @@ func (n *Node) listJoinableDeployments() (joinable []uint64) {
 	var candidates []uint64
 	for _, conn := range n.members.conns {
 		r := &conn.report
-		if r.Layout != n.layout || r.RecordDigest == 0 || r.Formation == membership.Unformed || r.Deployment == 0 && !isUnformed {
+		if r.Layout != n.layout || r.RecordDigest == 0 || r.Formation == membership.Unformed || r.Deployment == 0 && !isUnformed ||
+			!n.mayJoin(directory.ServiceID(r.Deployment)) {
 			continue
 		}
 		hasEqualAnswer := dnsDigest != 0 && r.DNSDigest == dnsDigest
@@ -258,8 +260,12 @@ func (n *Node) reconcileRecord(isTick bool) {
 		n.updateOwnEntry()
 		return
 	}
-	n.mergeRecords()
-	n.advanceFormation()
+	n.followInitRequest()
+	if n.mergeRecords(); n.usesLocks {
+		n.advanceCreation()
+	} else {
+		n.advanceFormation()
+	}
 	n.raiseDatabaseFormat()
 	n.updateOwnEntry()
 	if isTick {
@@ -276,6 +282,9 @@ func (n *Node) getMembershipStats() (stats base.MembershipStats) {
 	}
 	if stats.Formed, stats.Replicas = n.isFormed(), n.getReplicaCount(); n.record.Deployment != 0 {
 		stats.Deployment = fmt.Sprintf("%016x", n.record.Deployment)
+	}
+	if lock := n.getLock(); lock != nil {
+		stats.Lock = lock.ID.String()
 	}
 	for _, node := range n.record.Nodes {
 		stats.Nodes = append(stats.Nodes, base.MemberNodeStats{Node: node.Name, State: string(node.State), Responding: n.members.isHeard(node.Name)})

@@ -23,6 +23,9 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 	if err := n.open(ctx); err != nil {
 		return report, err
 	}
+	if n.update(func() { err = n.checkLock(recovered.name) }); err != nil {
+		return report, errors.Join(err, n.close())
+	}
 	if n.getReplicas() != nil {
 		err = n.requireLeader(ctx, recovered.name, recovery)
 	} else if n.getService().Replicas > 1 {
@@ -130,6 +133,8 @@ func (n *Node) reserveForRecovery(name string, mayStop bool) (*instance, error) 
 	switch {
 	case n.isIsolated: // The peers would retire the database of the other deployment.
 		return nil, base.Errorf(base.CodeFenced, "%s", n.explainForeignNodes())
+	case n.checkLock(name) != nil && known != nil:
+		return nil, n.checkLock(name)
 	case known == nil:
 		return nil, base.Errorf(base.CodeInvalidArgument, "it has no replica of the instance")
 	case n.replicas != nil && !n.statuses[name].IsLeader:

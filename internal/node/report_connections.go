@@ -52,19 +52,21 @@ func (t *memberTable) maintainConnections() {
 	if service := n.getService(); service.DNS != "" {
 		t.addresses, t.lookupErr = n.discovery.listAddresses(service)
 	}
-	isConnected := map[string]bool{}
+	isConnected, isRequester := map[string]bool{}, map[string]bool{}
 	for _, conn := range t.conns {
 		if now-conn.lastHeard > n.scaleTimeout(absenceTimeout) {
 			conn.Close()
 		}
 		isConnected[conn.Peer()] = isConnected[conn.Peer()] || conn.IsOutbound()
+		isRequester[conn.Peer()] = isRequester[conn.Peer()] || conn.report.Init != nil
 	}
 	targets := t.listTargets()
 	maps.DeleteFunc(t.foreignTargets, func(target string, _ bool) bool { return !slices.Contains(targets, target) })
 	hasDNS, dialsAll := n.getService().DNS != "", n.getService().Instances > 0 || n.isRecordChooser() || n.options.IsObserver ||
-		n.isRecoveringWithoutLog()
+		n.isRecoveringWithoutLog() || len(n.init.calls) > 0
 	isDialed := func(name string) bool { // Single copies have no neighbors, and get the deployment id from the first nodes.
-		return dialsAll || n.targets.neighbors[name] || n.record.Deployment == 0 && slices.Contains(targets[:min(len(targets), directory.DefaultReplicas)], name)
+		return dialsAll || n.targets.neighbors[name] || isRequester[name] ||
+			n.record.Deployment == 0 && slices.Contains(targets[:min(len(targets), directory.DefaultReplicas)], name)
 	}
 	for _, node := range n.record.Nodes { // A node that the directory or DNS omits can still hold replicas.
 		switch {

@@ -146,7 +146,7 @@ func (n *Node) releaseResources() error {
 	n.update(func() { n.isLeaving = true })
 	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.isConverting }) // The context cannot end.
 	n.update(n.endLifetime)
-	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.record.isSaving && !n.formation.files.hasTask }) // The same.
+	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask }) // The same.
 	n.unsubscribe()
 	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
 	if n.replicas != nil {

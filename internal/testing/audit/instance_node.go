@@ -41,7 +41,10 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 	}
 	if a.InitsService {
 		go func() {
-			for opened.InitService(ctx) != nil && ctx.Err() == nil {
+			for ctx.Err() == nil {
+				if _, err := opened.InitService(ctx, callkernel.InitOptions{}); err == nil {
+					break
+				}
 				time.Sleep(time.Second)
 			}
 		}()

@@ -50,7 +50,7 @@ func TestInitWaitsForSilentServiceThatKnowsTheDeployment(t *testing.T) {
 		killNode(f.caller)
 		_, empty := f.replaceWithEmptyNodes()
 		initErr, process := context.DeadlineExceeded, empty[1].Process
-		process.Go(func() { initErr = process.Node.InitService(process.Context()) })
+		process.Go(func() { _, initErr = process.Node.InitService(process.Context(), callkernel.InitOptions{}) })
 		f.Sleep(time.Minute)
 		if err := checkWaitsForCaller(empty); err != nil {
 			return err

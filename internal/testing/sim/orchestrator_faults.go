@@ -47,7 +47,7 @@ func (o *orchestrator) runInit(m *machine) {
 		process.Go(func() {
 			ctx, cancel := process.WithTimeout(process.Context(), 30*time.Second)
 			defer cancel()
-			err := process.Node.InitService(ctx)
+			_, err := process.Node.InitService(ctx, callkernel.InitOptions{})
 			m.Tracef("init returns %v", err)
 		})
 	}

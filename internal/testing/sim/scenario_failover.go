@@ -76,7 +76,7 @@ func (f *fleet) startFleet() error {
 	if f.trucks.DNS != "" {
 		f.Sleep(time.Second)
 		process := world.DrawElement(f.Random(), f.machines...).Process
-		process.Go(func() { _ = process.Node.InitService(process.Context()) }) // waitUntilSettled shows the result.
+		process.Go(func() { _, _ = process.Node.InitService(process.Context(), callkernel.InitOptions{}) }) // waitUntilSettled shows the result.
 	}
 	return f.waitUntilSettled(f.checkBalanced)
 }

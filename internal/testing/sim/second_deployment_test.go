@@ -16,7 +16,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-func initService(ctx context.Context, node *callkernel.Node) error { return node.InitService(ctx) }
+func initService(ctx context.Context, node *callkernel.Node) error {
+	_, err := node.InitService(ctx, callkernel.InitOptions{})
+	return err
+}
 
 func forceInitService(ctx context.Context, node *callkernel.Node) error {
 	return node.ForceInitService(ctx)

@@ -62,7 +62,7 @@ func (n *node) runMovableInstances(ctx context.Context) error {
 	}()
 	err = n.runTasks(ctx, func(ctx context.Context) error {
 		if n.initializesService() {
-			if err := opened.InitService(ctx); err != nil {
+			if _, err := opened.InitService(ctx, callkernel.InitOptions{}); err != nil {
 				return err
 			}
 		}

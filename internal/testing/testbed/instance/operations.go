@@ -40,7 +40,8 @@ func (n *node) serveProbes(ctx context.Context, opened *callkernel.Node) (*http.
 func (n *node) repeatInit(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, repeatedInitTimeout)
 	defer cancel()
-	slog.Info("the repeated init has ended", "error", n.opened.InitService(ctx))
+	_, err := n.opened.InitService(ctx, callkernel.InitOptions{})
+	slog.Info("the repeated init has ended", "error", err)
 }
 
 // shutDownNode notes in the last sample whether Shutdown has reported copies that only this node holds.

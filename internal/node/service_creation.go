@@ -1,0 +1,331 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+// A service is created once, while a node waits in InitService:
+//
+//  1. That node puts an initRequest into its report. Every node reports the first requester by name as its initializer.
+//  2. Once all nodes of the directory or DNS have named it, and none knows an id, it draws the id and starts the record. The others join.
+//  3. While the request lasts, nodes create the groups that no lock has (creation.go). With an instance count, the record is Forming
+//     until all groups have all their voters. Without one, each node creates the group of its name, which the record then lists.
+//  4. InitService returns the lock. No instance runs before a node has that, so a formation without a lock is empty and can be discarded.
+//
+// In development mode, every node has a permanent request, and the id is fixed.
+
+// initRequest is the part of a call of InitService that the other nodes see.
+type initRequest struct {
+	// DiscardedID is an id whose nodes forget it unless they may hold a commit, or 0.
+	DiscardedID directory.ServiceID `json:"discarded_id,omitempty"`
+	// IsApproved says that no reachable peer stores another id of the service.
+	IsApproved bool `json:"is_approved,omitempty"`
+	// Instances lists, sorted, the instances to create in a service without an instance count.
+	Instances []string `json:"instances,omitempty"`
+}
+
+// initReport is the part of a report that concerns InitService.
+type initReport struct {
+	// UsesLocks is false from b445def9.
+	UsesLocks bool         `json:"uses_locks,omitempty"`
+	Init      *initRequest `json:"init,omitempty"`
+	// Initializer is the node whose request the sender follows.
+	Initializer string `json:"initializer,omitempty"`
+	// LockID is the id in the sender's lock.
+	LockID directory.ServiceID `json:"lock_id,omitempty"`
+	// HasBackup says that the sender has a backup that no group uses yet.
+	HasBackup bool `json:"has_backup,omitempty"`
+}
+
+// initState is the node's part in the creation of its service. Node.mutex guards it.
+type initState struct {
+	// calls are those of InitService that wait. The node publishes the request of the first.
+	calls []*initCall
+	// initializer and request are the request in effect, or zero.
+	initializer string
+	request     initRequest
+	// The node neither joins nor adopts discardedID until discardExpiry.
+	discardedID   directory.ServiceID
+	discardExpiry time.Duration
+	// isDiscarding says that the groups or the record of a discarded id are still on the disk.
+	isDiscarding bool
+}
+
+// getOwnRequest returns nil unless the node asks the others to create the service.
+func (n *Node) getOwnRequest() *initRequest {
+	switch {
+	case n.options.IsDevelopment && n.record.Formation == membership.Unformed:
+		return &initRequest{IsApproved: true}
+	case len(n.init.calls) > 0:
+		return n.init.calls[0].request
+	}
+	return nil
+}
+
+func (n *Node) buildInitReport() initReport {
+	if !n.usesLocks {
+		return initReport{}
+	}
+	own := initReport{UsesLocks: true, Init: n.getOwnRequest(), HasBackup: len(n.formation.backups) > 0}
+	if !n.init.isDiscarding {
+		own.Initializer = n.init.initializer
+	}
+	if lock := n.getLock(); lock != nil {
+		own.LockID = lock.ID
+	}
+	return own
+}
+
+// followInitRequest selects the request in effect. It trusts members and the nodes that this one has dialed, since a stale DNS
+// answer can lead a node of any other deployment here.
+func (n *Node) followInitRequest() {
+	state := &n.init
+	if state.initializer, state.request = "", (initRequest{}); !n.usesLocks {
+		return
+	}
+	if own := n.getOwnRequest(); own != nil {
+		state.initializer, state.request = n.options.Self.Name, *own
+	}
+	for _, conn := range n.members.conns {
+		r := &conn.report
+		isCurrent := r.Init != nil && r.Layout == n.layout && r.ProcessID != n.processID && n.getTime()-conn.lastHeard <= responseTimeout
+		if isCurrent && (conn.IsOutbound() || conn.node != "") && (state.initializer == "" || r.Node < state.initializer) {
+			state.initializer, state.request = r.Node, *r.Init
+		}
+	}
+	if state.request.DiscardedID != 0 {
+		state.discardedID, state.discardExpiry = state.request.DiscardedID, n.getTime()+responseTimeout
+	}
+}
+
+func (n *Node) isDiscarded(id directory.ServiceID) bool {
+	return id == n.init.discardedID && n.getTime() < n.init.discardExpiry
+}
+
+// getBindingLock returns the node's lock, or nil if it has none or a request replaces its id.
+func (n *Node) getBindingLock() *directory.Lock {
+	if lock := n.getLock(); lock != nil && !n.isDiscarded(lock.ID) {
+		return lock
+	}
+	return nil
+}
+
+// mayJoin reports whether a node without an id may merge a record that has id, which may be 0.
+func (n *Node) mayJoin(id directory.ServiceID) bool {
+	lock := n.getBindingLock()
+	switch {
+	case !n.usesLocks:
+		return true
+	case n.init.isDiscarding || id != 0 && n.isDiscarded(id):
+		return false
+	case lock != nil:
+		return id == 0 || id == lock.ID
+	}
+	return id != directory.DevelopmentID || n.isRecovering
+}
+
+// advanceCreation gives the record an id, and records which groups exist.
+func (n *Node) advanceCreation() {
+	if n.mustDiscardRecord() {
+		n.discardRecord()
+	}
+	if n.init.isDiscarding = n.init.isDiscarding && (n.holdsData() || n.record.savedDigest != n.record.digest); n.init.isDiscarding {
+		return
+	}
+	if n.record.Deployment == 0 {
+		n.adoptLock()
+	}
+	if n.mayDrawID() && n.init.request.IsApproved {
+		n.drawID()
+	}
+	switch {
+	case n.record.Formation == membership.Forming:
+		if n.noteCreation(); n.getPublishedLock() != nil || len(n.listMissingInstances()) == 0 {
+			n.raiseFormation(membership.Formed)
+		}
+	case n.record.Formation == membership.Formed && n.getService().Instances == 0:
+		n.recordOwnInstances()
+	}
+}
+
+// mustDiscardRecord reports whether the node has an id that it must give up, and can without losing a commit.
+func (n *Node) mustDiscardRecord() bool {
+	id, lock := n.getDiskID(), n.getBindingLock()
+	if id == 0 || n.isRecovering || len(n.listRunningInstances()) > 0 {
+		return false
+	}
+	if !n.holdsData() {
+		return n.isDiscarded(id) || lock != nil && lock.ID != id
+	}
+	return n.isDiscarded(id) && n.record.Formation == membership.Forming && !n.record.IsRestored && n.getPublishedLock() == nil
+}
+
+func (n *Node) discardRecord() {
+	n.logger.Warn("the node forgets the id of its service, under which it holds no commit", "id", n.getDiskID())
+	n.init.isDiscarding = true
+	n.setRecord(membership.Record{})
+	n.mux.LeaveDeployment()
+	if n.holdsData() {
+		n.replicas.DiscardGroups()
+		n.formation.restored = nil
+	}
+	n.record.base, n.entries, n.targets = membership.Record{}, entryState{}, targetCache{}
+	for _, conn := range n.members.conns {
+		conn.record, conn.isMerged = nil, false
+	}
+}
+
+// adoptLock gives a record without an id that of the lock. An empty node of a service with an instance count waits to join the other
+// nodes instead: if it had the id, a stale DNS record could make it a member of a service whose lock was copied to its own deployment.
+func (n *Node) adoptLock() {
+	lock := n.getBindingLock()
+	isExisting := n.holdsData() || n.isRecovering || n.formation.ownCreation == replication.AdoptDatabase ||
+		lock != nil && (n.getService().Instances == 0 || len(n.formation.restored) > 0)
+	if n.record.Formation == membership.Unformed && isExisting {
+		n.adoptFormedService()
+	}
+	if n.record.Formation != membership.Unformed && lock != nil {
+		n.setRecord(n.record.Merge(membership.Record{Deployment: uint64(lock.ID)}))
+	}
+}
+
+// mayDrawID reports whether all nodes follow this node's request, and none has an id.
+func (n *Node) mayDrawID() bool {
+	self := n.options.Self.Name
+	if n.record.Deployment != 0 || n.init.initializer != self || n.init.isDiscarding || !n.members.hasHeardAllNodes() ||
+		n.getBindingLock() != nil && !n.options.IsDevelopment {
+		return false
+	}
+	others := n.members.listMembers(responseTimeout)
+	hasEnoughNodes := n.record.Formation != membership.Unformed || len(others)+1 >= n.getService().Replicas
+	return hasEnoughNodes && !slices.ContainsFunc(others, func(m *member) bool { return m.report.UsesLocks && m.report.Initializer != self })
+}
+
+func (n *Node) drawID() {
+	drawn := membership.Record{Deployment: uint64(directory.DevelopmentID), Formation: membership.Forming}
+	if !n.options.IsDevelopment {
+		drawn.Deployment = uint64(directory.NewServiceID(n.random.Uint64()))
+		// The instances without a backup have then lost their databases.
+		drawn.IsRestored = n.init.calls[0].options.ReplacedID != 0 || len(n.formation.backups) > 0 ||
+			slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return m.report.HasBackup })
+	}
+	if n.record.Formation == membership.Unformed {
+		drawn.DatabaseFormat = n.findCommonFormat()
+	}
+	if n.getService().Instances == 0 {
+		drawn.Formation = membership.Formed
+	}
+	n.addNodes(n.options.GetDirectory().ListNodes(n.options.Self.Service))
+	n.setRecord(n.record.Merge(drawn))
+	n.logger.Info("the service is being created", "id", n.getDiskID())
+}
+
+// findCommonFormat returns the latest database format that this node and all members report.
+func (n *Node) findCommonFormat() int {
+	format := cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion)
+	for _, m := range n.members.listMembers(responseTimeout) {
+		format = min(format, m.report.DatabaseFormat)
+	}
+	return format
+}
+
+// isNewInstance reports whether the request in effect creates instance.
+func (n *Node) isNewInstance(instance string) bool {
+	request, isCounted := n.init.request, n.getService().Instances > 0
+	switch lock := n.getBindingLock(); {
+	case n.record.Deployment == 0:
+		return false
+	case n.options.IsDevelopment && !isCounted:
+		return !n.record.HasInstance(instance) || n.getReplicaCount() == 1
+	case n.options.IsDevelopment:
+		return n.record.Formation == membership.Forming
+	case !request.IsApproved || lock != nil && (lock.ID != n.getDiskID() || lock.HasInstance(instance) || lock.IsRemoved(instance)):
+		return false
+	case isCounted:
+		return n.record.Formation == membership.Forming
+	}
+	return slices.Contains(request.Instances, instance) && !n.record.HasInstance(instance)
+}
+
+// mayRestoreInstance reports whether a database file on this node may create the group of instance. Without a lock, only a file
+// that has run as a single copy does, and Recover. Any other may be the first database of a new service, and waits for InitService.
+func (n *Node) mayRestoreInstance(instance string) bool {
+	if !slices.Contains(n.formation.restored, instance) {
+		return false
+	}
+	if n.getLock() == nil {
+		return n.isRecovering || n.formation.ownCreation == replication.AdoptDatabase
+	}
+	return n.checkLock(instance) == nil
+}
+
+// hasExisted reports whether the listed instance has had a group.
+func (n *Node) hasExisted(instance string) bool {
+	lock := n.getPublishedLock()
+	return n.record.HasInstance(instance) || lock != nil && lock.HasInstance(instance) && n.formation.ownCreation == replication.CreateEmpty
+}
+
+// awaitsFirstLock reports whether the node is new, and lacks only "init" or its result.
+func (n *Node) awaitsFirstLock() bool {
+	if n.getLock() != nil {
+		return false
+	}
+	if n.locks.stored.AwaitsFirstLock || n.holdsData() {
+		return n.locks.stored.AwaitsFirstLock
+	}
+	knowsService := func(conn *reportConn) bool {
+		r := &conn.report
+		return r.Node != "" && (r.LockID != 0 || !r.UsesLocks || r.Formation != membership.Unformed && n.init.initializer == "")
+	}
+	return (n.members.hasHeardAllNodes() || n.getTime()-n.startTime >= responseTimeout) && !slices.ContainsFunc(n.members.conns, knowsService)
+}
+
+// explainCreation says why the node belongs to no complete service, or returns "".
+func (n *Node) explainCreation() string {
+	service, lock, isRequested := n.getService(), n.getBindingLock(), n.init.initializer != ""
+	isForeign := func(conn *reportConn) bool { return conn.report.Formation != membership.Unformed && conn.IsOutbound() }
+	switch silent, nodeCount := n.members.listSilentTargets(), len(n.members.listMembers(responseTimeout))+1; {
+	case n.isFormed():
+		return ""
+	case n.members.lookupErr != nil:
+		return fmt.Sprintf("The nodes at %s are not known: %v.", service.DNS, n.members.lookupErr)
+	case n.record.Formation == membership.Forming && n.options.IsDevelopment:
+		return n.explainFounders()
+	case n.record.Formation == membership.Forming && !isRequested:
+		return fmt.Sprintf(`The creation of the instances was interrupted. Run "callkernel init %s" again.`, service.Name)
+	case len(n.listJoinableDeployments()) > 1:
+		return "The nodes of the service have several ids, so this node joins none. Correct the directory or DNS."
+	case n.record.Formation == membership.Unformed && slices.ContainsFunc(n.members.conns, isForeign):
+		return cmp.Or(n.explainRefusedID(), "The service exists. This node joins it once the other nodes find it in DNS.")
+	case lock != nil && !n.options.IsDevelopment:
+		return fmt.Sprintf("No node that responds has a disk of service %s with id %s. Start its nodes with their disks. If all are lost, "+
+			`restore the backups, or run "callkernel init %[1]s --replace %[2]s" to continue without rows.`, service.Name, lock.ID)
+	case !isRequested:
+		return fmt.Sprintf(`No node that responds knows service %s. If it is new, run "callkernel init %[1]s". Otherwise start its nodes `+
+			"with their disks and its lock.", service.Name)
+	case len(silent) > 0:
+		return fmt.Sprintf("The instances are created once these nodes answer with the same settings: %s.", formatNames(silent))
+	case nodeCount < service.Replicas:
+		return fmt.Sprintf("The service needs %d nodes to start, but has %d.", service.Replicas, nodeCount)
+	}
+	return "The instances are being created."
+}
+
+// explainRefusedID describes a dialed node whose id keeps this one from joining it, or returns "".
+func (n *Node) explainRefusedID() string {
+	for _, conn := range n.members.conns {
+		if id := directory.ServiceID(conn.report.Deployment); conn.IsOutbound() && id != 0 && !n.isDiscarded(id) && !n.mayJoin(id) {
+			return fmt.Sprintf("Node %s has id %s, which differs from this node's lock or its Development setting. Correct that, or the directory or DNS.",
+				conn.report.Node, id)
+		}
+	}
+	return ""
+}
