@@ -85,8 +85,9 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		return send()
 	}
 	call.RecordOwner()
+	_, isJSON := m.options.codec.(JSONCodec)
 	fingerprint, canSummarize := computeFingerprint(m.options.codec, request, call.Payload), true
-	if _, isJSON := m.options.codec.(JSONCodec); isJSON && fingerprint != 0 {
+	if isJSON && fingerprint != 0 {
 		call.FieldHashes, canSummarize = jsoncodec.ComputeFieldHashes(request, fingerprint)
 	}
 	if fingerprint != 0 && canSummarize {
@@ -98,26 +99,32 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		return send()
 	}
 	conflict, isConflict := errors.AsType[*protocol.KeyConflictError](err)
-	if !isConflict || fingerprint == 0 {
+	if !isConflict {
 		return id, err
 	}
-	former := jsoncodec.ListFormerFingerprints(request)
-	if !canSummarize { // The first call can still be a summary, of an earlier release or type.
-		former = append([]uint64{fingerprint}, former...)
+	// A summary of database format 6 has one hash of all fields. A mismatch proves nothing, since the type may have lost a field. Nor does
+	// a match if an embedded pointer is nil.
+	lacksFieldHashes := isJSON && len(conflict.FirstPayload)+len(conflict.FirstFieldHashes) == 0 && jsoncodec.HasFields(request)
+	if fingerprint != 0 && (!lacksFieldHashes || !jsoncodec.HasNilEmbedding(request)) {
+		former := jsoncodec.ListFormerFingerprints(request)
+		if !canSummarize { // The first call can still be a summary, of an earlier release or type.
+			former = append([]uint64{fingerprint}, former...)
+		}
+		switch firstFingerprint, comparison := jsoncodec.CompareFieldHashes(request, conflict.FirstFieldHashes); comparison {
+		case jsoncodec.Equal:
+			former = append(former, firstFingerprint)
+		case jsoncodec.Ambiguous:
+			return id, newIncomparableError("the first request sets a field that this type lacks, and lacks one of this type")
+		case jsoncodec.Different:
+		}
+		if len(former) > 0 {
+			call.Fingerprints = append(call.Fingerprints, former...)
+			id, err = send()
+		}
 	}
-	switch firstFingerprint, comparison := jsoncodec.CompareFieldHashes(request, conflict.FirstFieldHashes); comparison {
-	case jsoncodec.Equal:
-		former = append(former, firstFingerprint)
-	case jsoncodec.Ambiguous:
-		return id, newIncomparableError("the first request sets a field that this type lacks, and lacks one of this type")
-	case jsoncodec.Different:
-	}
-	if len(former) > 0 {
-		call.Fingerprints = append(call.Fingerprints, former...)
-		id, err = send()
-	}
-	if errors.Is(err, ErrIdempotencyConflict) && len(conflict.FirstPayload)+len(conflict.FirstFieldHashes) == 0 && jsoncodec.DeclaresRemoval(request) {
-		return id, newIncomparableError("the summary of the first request has one hash, which can include a field that this type has removed")
+	if lacksFieldHashes && errors.Is(err, ErrIdempotencyConflict) {
+		return id, base.Errorf(CodeCommitUnknown, "%s, or the same request in another form: an earlier release has kept too little of it to compare; "+
+			"read the result of that call, and use a new key only for another request", conflict.Message)
 	}
 	return id, err
 }

@@ -113,6 +113,7 @@ type clientKey struct{}
 
 func getClient(ctx context.Context) string { return ctx.Value(clientKey{}).(string) }
 
+// canAccess reports whether client may use the id of the call. One with record.AnyClient may belong to the service's own code.
 func canAccess(client string, status callkernel.Status) bool {
-	return status.Client == client || status.Client == record.AnyClient || status.Client == "" && client == DefaultClient
+	return status.Client == client || client == DefaultClient && (status.Client == "" || status.Client == record.AnyClient)
 }

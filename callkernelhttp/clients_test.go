@@ -107,8 +107,9 @@ func TestKeyWithoutClientTakesEffectOnce(t *testing.T) {
 	id := submitWithoutClient("before")
 	for range d.nodes {
 		assert.Contains(t, alice.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", "before", `{"truck": "before"}`), id.String())
-		alice.sendRequest(http.StatusOK, "GET", "/calls/"+id.String(), "", "")
+		d.sendRequest(http.StatusOK, "GET", "/calls/"+id.String(), "", "")
 	}
+	alice.requireNoAccess("/calls/" + id.String())
 	alice.sendRequest(http.StatusUnprocessableEntity, "POST", "/calls/booking.book", "before", `{"truck": "other"}`)
 	during := alice.sendRequest(http.StatusOK, "POST", "/calls/booking.book?wait=1m", "during", `{"truck": "during"}`)
 	assert.Contains(t, during, submitWithoutClient("during").String())

@@ -138,7 +138,8 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	status, err := h.getStatus(ctx, id)
+	// The key has shown that the call is this client's, also if an earlier release has stored no client.
+	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
 	if err != nil {
 		return callReadError{err, id}
 	}

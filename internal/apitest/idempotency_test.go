@@ -138,3 +138,38 @@ func TestSummaryWithoutFieldHashesIsNoConflictAfterADeclaredRemoval(t *testing.T
 	_, err := submitOrder(caller, "key", reducedOrder{Cents: 500})
 	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
 }
+
+// hashedLimit stands for a request of database format 6: its summary has the fingerprint of a struct without set fields, and no field hashes.
+type hashedLimit map[string][]struct{}
+
+func TestSummaryWithoutFieldHashesNeverGuesses(t *testing.T) {
+	type Limit struct{ Cents int }
+	type account struct{ *Limit }
+	caller := startShortRetention(t)
+	expireOrder(t, caller, "removed", map[string]any{"Cents": 500, "Note": "fragile"})
+	_, err := submitOrder(caller, "removed", Limit{500})
+	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
+
+	expected := expireOrder(t, caller, "embedded", hashedLimit{})
+	requireSameCall(t, caller, expected, "embedded", struct{ Added int }{})
+	for _, request := range []account{{}, {&Limit{}}} {
+		_, err = submitOrder(caller, "embedded", struct {
+			account
+
+			Added int
+		}{account: request})
+		require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
+		require.ErrorContains(t, err, expected.String())
+	}
+}
+
+func TestSummaryOfRequestWithoutElementsStillProvesAConflict(t *testing.T) {
+	type pallet struct{ Weight int }
+	caller := startShortRetention(t)
+	expireOrder(t, caller, "list", []pallet{})
+	_, err := submitOrder(caller, "list", []pallet{{1}})
+	require.ErrorIs(t, err, callkernel.ErrIdempotencyConflict)
+	expireOrder(t, caller, "number", 1)
+	_, err = submitOrder(caller, "number", 2)
+	require.ErrorIs(t, err, callkernel.ErrIdempotencyConflict)
+}

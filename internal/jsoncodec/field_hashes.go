@@ -38,15 +38,17 @@ type fieldHasher struct {
 	currentPaths    map[fieldPath]fieldPath
 	declaresRemoval bool
 	hasHiddenFields bool
+	// hasNilEmbedding says that an embedded pointer is nil. Database format 6 gave a pointer to a zero struct the same fingerprint.
+	hasNilEmbedding bool
 }
 
-// ComputeFieldHashes returns the field hashes of value, preceded by its fingerprint. They are empty if it has no field. isComplete is
-// false if it has too many, or some behind a marshaler. Only the value itself can then be compared after a change of its type.
+// ComputeFieldHashes returns the field hashes of value, preceded by its fingerprint. They are empty unless HasFields holds. isComplete is
+// false if it has too many, some behind a marshaler, or a nil embedded pointer. Only the value itself can then be compared with certainty.
 func ComputeFieldHashes(value any, fingerprint uint64) (encoded []byte, isComplete bool) {
 	hasher := fieldHasher{contents: map[fieldPath]uint64{}}
-	if hasher.addRoot(value); hasher.hasHiddenFields || len(hasher.contents) > maxFieldPathCount {
+	if hasher.addRoot(value); hasher.hasHiddenFields || hasher.hasNilEmbedding || len(hasher.contents) > maxFieldPathCount {
 		return nil, false
-	} else if len(hasher.contents) <= 1 {
+	} else if !HasFields(value) {
 		return nil, true
 	}
 	encoded = binary.LittleEndian.AppendUint64(nil, fingerprint)
@@ -69,9 +71,20 @@ func CompareFieldHashes(value any, encoded []byte) (fingerprint uint64, _ Compar
 	return binary.LittleEndian.Uint64(encoded), compareEntries(value, encoded[8:])
 }
 
-// DeclaresRemoval reports whether the type of value, at any depth, declares that it has lost a field.
-func DeclaresRemoval(value any) bool {
-	return getPlan(reflect.TypeOf(value)).traits&hasRemovedNames != 0
+// HasFields reports whether the type of value has fields at any depth, or may have lost all of them.
+func HasFields(value any) bool {
+	if value == nil {
+		return false
+	}
+	p := getPlan(reflect.TypeOf(value))
+	return p.containsFields() || p.traits&hasRemovedNames != 0 || p.goType.Kind() == reflect.Struct && !p.hasMarshaler && !p.hasPointerMarshaler
+}
+
+// HasNilEmbedding reports whether value has a nil embedded pointer at any depth.
+func HasNilEmbedding(value any) bool {
+	hasher := fieldHasher{contents: map[fieldPath]uint64{}}
+	hasher.addRoot(value)
+	return hasher.hasNilEmbedding
 }
 
 func compareEntries(value any, encoded []byte) Comparison {
@@ -149,7 +162,7 @@ func (h *fieldHasher) addFields(value reflect.Value, p *plan, parentPaths []fiel
 		}
 		content, err := value.FieldByIndexErr(f.index)
 		if err != nil { // The paths behind a nil embedded pointer are still those of the type.
-			content = reflect.Zero(f.plan.goType)
+			content, h.hasNilEmbedding = reflect.Zero(f.plan.goType), true
 		}
 		h.addValue(content, f.plan, paths, position)
 	}

@@ -13,7 +13,8 @@ def run_collision():
         node.get_value("submit_and_wait", Key=f"other-{index}"), time.sleep(0.2)
     node.stop_process(signal.SIGTERM), node.start_process("-retention", "1s")
     response = node.send_command("submit_no_limit", 20, Key="limit-1")
-    require_condition("value" in response or response["code"] == "idempotency_conflict", f"the node decides on the request: {response}")
-    return "value" not in response, "idempotency_conflict", f"{response}; result of the first request={first_nonce}"
+    require_condition("value" in response or response["code"] in ("idempotency_conflict", "commit_unknown"), f"the node decides on the request: {response}")
+    expected_code = "idempotency_conflict" if IS_CONTROL else "commit_unknown"  # The old summary fits both requests.
+    return response.get("code") == expected_code and "value" not in response, expected_code, f"{response}; result of the first request={first_nonce}"
 
 run_case(run_collision)

@@ -14,6 +14,8 @@ def run_false_conflict():
     node.stop_process(signal.SIGTERM), node.start_process("-release", "removed-field", *flags)
     response = node.send_command("submit_order_v2", 20, Key="order-1")
     require_condition("value" in response or response["code"] in ("idempotency_conflict", "commit_unknown"), f"the node decides on the request: {response}")
-    return response.get("value") == first_nonce, f"the result of the first call, {first_nonce}", response
+    if IS_CONTROL:
+        return response.get("value") == first_nonce, f"the result of the first call, {first_nonce}", response
+    return response.get("code") == "commit_unknown", "commit_unknown, since the old summary cannot prove a conflict", response
 
 run_case(run_false_conflict)
