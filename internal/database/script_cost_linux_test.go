@@ -45,7 +45,8 @@ func TestCostOfTextIsLinear(t *testing.T) {
 			return joinNumbered("INSERT INTO towns VALUES (1, :name%d)", ";", count), buildNamedArguments("town", count)
 		},
 		"time_comparisons": func(count int) (string, []any) {
-			return joinNumbered("SELECT 1 FROM towns WHERE false AND (code = :name%[1]d OR name > :name%[1]d)", ";", count), buildNamedArguments(testMidnight, count)
+			const format = "SELECT 1 FROM towns WHERE false AND (code = :name%[1]d OR name > :name%[1]d)"
+			return joinNumbered(format, ";", count), buildNamedArguments(testMidnight, count)
 		},
 		"times_in_case": func(count int) (string, []any) {
 			return "SELECT CASE 0 " + joinNumbered("WHEN 1 THEN :name%d", " ", count/2) + " END", buildNamedArguments(testMidnight, count/2)

@@ -54,7 +54,7 @@ func (db *DB) AdoptPlainTimes() error {
 		tx.mutex.Lock()
 		defer tx.mutex.Unlock()
 		pageCount, err := queryValue[int64](tx.conn, "PRAGMA page_count")
-		if err != nil || pageCount*int64(db.pageBytes) > maxSearchedBytes {
+		if err != nil || pageCount*db.pageBytes > maxSearchedBytes {
 			return db.recordFailure(err)
 		}
 		return tx.convertTimesLocked(tx.ctx, TimeColumns{}, func(tableColumn) bool { return false })
@@ -110,7 +110,7 @@ func (tx *Tx) convertTimesLocked(ctx context.Context, listed TimeColumns, isConv
 		}
 	}
 	if len(undecided) > 0 {
-		return base.Errorf(base.CodeInvalidArgument, `nothing was converted, because the text "+00:00" in %q may or may not stem from time.Time arguments; `+
+		return base.Errorf(base.CodeInvalidArgument, `nothing was converted, because the text "+00:00" in %q may or may not be that of time arguments; `+
 			"list each column of such times in TimeColumns.Convert, and any other column or definition in TimeColumns.Keep", undecided)
 	}
 	if err := tx.rewriteColumnsLocked(ctx, converted); err != nil {
@@ -159,7 +159,8 @@ func (tx *Tx) rewriteColumnsLocked(ctx context.Context, columns []tableColumn) e
 			continue
 		}
 		// OR ABORT overrides a constraint's ON CONFLICT REPLACE, which would delete a row that has the other text of the same time.
-		query := fmt.Sprintf("UPDATE OR ABORT main.%s SET %s WHERE %s", quoteName(column.table), strings.Join(assignments, ", "), strings.Join(conditions, " OR "))
+		query := fmt.Sprintf("UPDATE OR ABORT main.%s SET %s WHERE %s", quoteName(column.table),
+			strings.Join(assignments, ", "), strings.Join(conditions, " OR "))
 		if err := tx.queryLocked(ctx, query, func(Row) {}); err != nil {
 			return fmt.Errorf("nothing was converted, because of table %q: %w", column.table, err)
 		}

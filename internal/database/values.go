@@ -125,8 +125,8 @@ func (l *argumentList) findValue(p parameter) (value any, isFound bool) {
 func (l *argumentList) findIndex(name string) (index int, isFound bool) {
 	if l.indexesByName == nil {
 		l.indexesByName = make(map[string]int, len(l.values))
-		for index := len(l.values) - 1; index >= 0; index-- {
-			if named, ok := l.values[index].(sql.NamedArg); ok {
+		for index, value := range slices.Backward(l.values) {
+			if named, ok := value.(sql.NamedArg); ok {
 				l.indexesByName[named.Name] = index
 			}
 		}

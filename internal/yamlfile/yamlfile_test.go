@@ -84,7 +84,9 @@ func TestValueIsNotMisread(t *testing.T) {
 		_, err := Decode("a.yaml", []byte(text), new(settings))
 		require.ErrorContains(t, err, "a.yaml"+expected, "%q", text)
 	}
-	for _, text := range []string{"count: 0", "count: -10", "count: 1_024", "items:\n# none", "items:\n- name: 016", `items: [{name: ""}]`, "timeout: 05s"} {
+	for _, text := range []string{
+		"count: 0", "count: -10", "count: 1_024", "items:\n# none", "items:\n- name: 016", `items: [{name: ""}]`, "timeout: 05s",
+	} {
 		_, err := Decode("a.yaml", []byte(text), new(settings))
 		require.NoError(t, err, "%q", text)
 	}

@@ -21,8 +21,7 @@
 A column that the SQL text also tests for equality with a time keeps the behaviour of 0579392. A year outside 0 to 9999 is refused, since it could be
 neither scanned nor ordered (C24).
 
-Equality, `IN`, row values and `? BETWEEN` still compare texts: [time-equality-misses-current-timestamp.md](time-equality-misses-current-timestamp.md)
-and [timestamp-cursor-skips-rows.md](timestamp-cursor-skips-rows.md) are open.
+Equality, `IN`, row values and `? BETWEEN` needed one text for arguments and for SQLite: [sql-times.md](../sql-times.md).
 
 **Cost.** By reading, a partial index whose condition is a range with the literal text of the argument may no longer match.
 

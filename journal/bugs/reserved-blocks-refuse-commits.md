@@ -6,6 +6,6 @@
 
 **Fix.** Root counts `f_bfree`, less the 4096 blocks that ext4 can withhold from everyone, and at least `f_bavail`. With `f_bfree` alone, D22 would return: it never reaches 0.
 
-**Cost.** Where user 0 may not use the reserved blocks, as in a user namespace, a commit on a full disk waits for space instead of failing, as it does under a quota.
+**Cost.** Root of a user namespace counts only `f_bavail`. Where the real user 0 may not use the reserved blocks, as with another `resuid`, a commit on a full disk waits for space instead of failing, as it does under a quota.
 
 **Test.** `TestReservedBlocksAreFreeOnlyForRoot`.

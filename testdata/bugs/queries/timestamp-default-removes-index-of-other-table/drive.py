@@ -9,8 +9,8 @@ service.run_statement(f"""
     CREATE TABLE bookings (id INTEGER PRIMARY KEY, carrier INTEGER, created_at DATETIME);
     CREATE TABLE imports (reference TEXT, created_at DATETIME);
     WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000)
-    INSERT INTO bookings SELECT i, i % 3, datetime('2030-01-15 10:00:00', i || ' seconds') || '+00:00' FROM n;
-    INSERT INTO imports SELECT format('%06d', id), '2030-01-17 10:00:00+00:00' FROM bookings;
+    INSERT INTO bookings SELECT i, i % 3, datetime('2030-01-15 10:00:00', i || ' seconds') FROM n;
+    INSERT INTO imports SELECT format('%06d', id), '2030-01-17 10:00:00' FROM bookings;
     CREATE INDEX bookings_by_time ON bookings (carrier, created_at);
     CREATE INDEX bookings_by_carrier ON bookings (carrier);
     CREATE INDEX imports_by_time ON imports (created_at, reference)""")
@@ -27,7 +27,7 @@ for sql, other_argument in [
     ("SELECT reference FROM imports WHERE (created_at, reference) > (?, ?) ORDER BY created_at, reference LIMIT 10", "190000"),
 ]:
     time_seconds = measure_seconds(sql, "@2030-01-17T10:00:00Z", other_argument)
-    text_seconds = measure_seconds(sql, "2030-01-17 10:00:00+00:00", other_argument)
+    text_seconds = measure_seconds(sql, "2030-01-17 10:00:00", other_argument)
     print(f"time.Time {time_seconds * 1000:.3f} ms, string {text_seconds * 1000:.3f} ms: {sql}")
     if time_seconds > MAX_SLOWDOWN * text_seconds:
         slow_queries.append(sql)

@@ -2,21 +2,21 @@
 from sql_client import Service
 from verdict import IS_CONTROL, report_result
 
-SLOT = "2030-03-01 10:00:00+00:00"
+SLOT = "2030-03-01 10:00:00"
 CASES = [
     (["INDEX first ON bookings (status)", "INDEX second ON bookings (slot)"], "status = 'open' AND slot = ?", SLOT),
     (["INDEX first ON bookings (deleted_at)", "UNIQUE INDEX second ON bookings (slot)"], "slot = ? AND deleted_at IS NULL ORDER BY id LIMIT 1", SLOT),
     (["UNIQUE INDEX first ON bookings (dock, slot)", "INDEX second ON bookings (dock)"], "dock = 0 AND slot = ? ORDER BY id LIMIT 1", SLOT),
     (["INDEX first ON bookings (coalesce(deleted_at, slot))"], "coalesce(deleted_at, slot) = ?", SLOT),
     (["INDEX first ON bookings (slot)"], "id = 1 AND ? IN (SELECT slot FROM bookings)", SLOT),
-    (["INDEX first ON bookings (day, sequence)"], "(day, sequence) > (?, 99000) ORDER BY day, sequence LIMIT 10", "2030-01-02 00:00:00+00:00"),
+    (["INDEX first ON bookings (day, sequence)"], "(day, sequence) > (?, 99000) ORDER BY day, sequence LIMIT 10", "2030-01-02 00:00:00"),
 ]
 service, slow_count = Service(), 0
 service.run_statement("""
     CREATE TABLE bookings (id INTEGER PRIMARY KEY, status TEXT, dock INTEGER, day DATE, slot DATETIME, sequence INTEGER, deleted_at DATETIME);
     WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 200000)
-    INSERT INTO bookings SELECT n, 'open', n % 4, datetime('2030-01-01', (n / 50000) || ' days') || '+00:00',
-        datetime('2030-01-01', n || ' minutes') || '+00:00', n, NULL FROM numbers""")
+    INSERT INTO bookings SELECT n, 'open', n % 4, datetime('2030-01-01', (n / 50000) || ' days'),
+        datetime('2030-01-01', n || ' minutes'), n, NULL FROM numbers""")
 
 
 def measure_query(query, argument):
@@ -29,5 +29,5 @@ for indexes, condition, text in CASES:
     service.run_statement("DROP INDEX IF EXISTS first; DROP INDEX IF EXISTS second; " + "; ".join("CREATE " + index for index in indexes))
     print(query := "SELECT * FROM bookings WHERE " + condition)
     text_duration = measure_query(query, text)
-    slow_count += measure_query(query, text if IS_CONTROL else "@" + text.replace(" ", "T")) > 10 * text_duration + 0.002
+    slow_count += measure_query(query, text if IS_CONTROL else "@" + text.replace(" ", "T") + "Z") > 10 * text_duration + 0.002
 report_result("0 slow queries", f"{slow_count} slow queries")

@@ -1,0 +1,37 @@
+# One text for SQL times
+
+## Problem
+
+A `time.Time` argument ended in `+00:00`, and `CURRENT_TIMESTAMP` does not. SQLite compares bytes, so a scanned time did not equal its own row, and
+keyset cursors skipped or repeated rows. [Five attempts](bugs/c19-timestamp-comparison.md) and [a sixth](bugs/timestamp-default-removes-index-of-other-table.md)
+kept both texts and changed the comparison. Each gave wrong rows or lost an index, with lookups up to 1,000 times as slow.
+
+## Decision
+
+An argument has SQLite's own text. A fraction is padded to three digits, so that it also equals the modifier `'subsec'`, except at a whole second.
+Stored rows must match later arguments, so each database has one text. The table `callkernel_plain_times` says which.
+
+| Option for existing rows | Why not |
+|---|---|
+| Change the text for every database | Each lookup by time would miss the old rows, and `UNIQUE` would admit a time twice |
+| Strip the suffix from every text | A string argument leaves the same bytes as a time, and may be signed or compared with a string |
+| Convert `DATETIME` columns at the upgrade | Times in `TEXT` columns and in JSON would stop matching. The rewrite would block the writer for an unbounded time that nobody chose, and can violate a constraint |
+| The flag in the meta record | A `View` would have to decode that record in its snapshot. A table follows rollbacks, snapshots, replicas and backups by itself |
+
+So the flag is set with format 8 only if a search finds no text with the suffix, in a database of at most 16 MiB. That covers every new database.
+Otherwise the application calls `ConvertTimes`, which refuses until each ambiguous column is listed. b445def9 cannot open format 8, so it never
+writes the suffix into a converted database.
+
+Three traps of the rewrite have tests. Triggers would record it as a change, so they are disabled. `ON CONFLICT REPLACE` would delete a row that has
+the other text of the same time, so it uses `OR ABORT`. A `CHECK` can compare two times, so all columns of a row change at once.
+
+## A wrong guess
+
+The choice of a least or greatest text for the bound of a range looked deletable. It is not: `day >= ?` at midnight must include a value of
+`CURRENT_DATE`, as it did before, and unconverted databases need it too. Equality with `CURRENT_DATE` still needs `date(?)`, since no text equals both a
+date and the `CURRENT_TIMESTAMP` of its midnight.
+
+## Cost
+
+About 300 lines, of which 230 are the conversion, and none deleted. In an unconverted database, a function that binds a time reads `sqlite_schema` once.
+A connection that has seen the flag reads nothing.
