@@ -34,6 +34,10 @@ type Config struct {
 	// empty whenever its disks are, so never use it for data that matters. It needs Insecure, a loopback ListenAddress or an
 	// authority from "callkernel certs init --development", and refuses the peers and disks of a service that init has created.
 	Development bool
+	// KeepOldFormats keeps the service on the stored formats of release b445def9, so that it can be rolled back. Otherwise they rise
+	// as soon as all nodes of the service run this release, which for a single node is its first start. Fixes that need a new stored
+	// field wait until no node has the setting. It has no effect once the formats have risen.
+	KeepOldFormats bool
 
 	// Logger receives warnings and errors. Default: slog.Default().
 	Logger *slog.Logger
@@ -123,13 +127,14 @@ func (c *Config) buildCommonOptions(ctx context.Context) (options node.Options, 
 		return options, err
 	}
 	options = node.Options{
-		GetDirectory:  c.Directory.getSnapshot,
-		Subscribe:     c.Directory.subscribe,
-		Resolver:      c.Resolver,
-		Environment:   base.GetEnvironment(ctx),
-		Logger:        cmp.Or(c.Logger, slog.Default()),
-		Interceptor:   c.Interceptor,
-		IsDevelopment: c.Development,
+		GetDirectory:    c.Directory.getSnapshot,
+		Subscribe:       c.Directory.subscribe,
+		Resolver:        c.Resolver,
+		Environment:     base.GetEnvironment(ctx),
+		Logger:          cmp.Or(c.Logger, slog.Default()),
+		Interceptor:     c.Interceptor,
+		IsDevelopment:   c.Development,
+		KeepsOldFormats: c.KeepOldFormats,
 	}
 	options.Limits, err = c.buildLimits(options.Environment)
 	if err == nil && c.TLS != nil && options.Environment.Network == nil {

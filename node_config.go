@@ -48,6 +48,7 @@ type NodeConfig struct {
 	TLS                     *TLSConfig
 	Insecure                bool
 	Development             bool
+	KeepOldFormats          bool
 	Logger                  *slog.Logger
 	Interceptor             Interceptor
 	Retention               time.Duration
@@ -69,7 +70,7 @@ func (c NodeConfig) getKernelConfig() Config {
 		Interceptor: c.Interceptor, Retention: c.Retention, RetentionBytes: c.RetentionBytes, IdempotencyKeyRetention: c.IdempotencyKeyRetention,
 		FailureRetention: c.FailureRetention, FailureRetentionBytes: c.FailureRetentionBytes,
 		MaxPayloadBytes: c.MaxPayloadBytes, MaxBacklogCalls: c.MaxBacklogCalls, RejectionTimeout: c.RejectionTimeout,
-		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes, Development: c.Development,
+		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes, Development: c.Development, KeepOldFormats: c.KeepOldFormats,
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 		instances = unhealthy
 	}
 	// The row of an instance that has not answered already covers the node of its name.
-	unhealthyNodes := slices.DeleteFunc(status.Nodes, func(node adminapi.NodeStatus) bool {
+	unhealthyNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node adminapi.NodeStatus) bool {
 		return describeNodeProblem(node) == "" || slices.ContainsFunc(failures, func(f adminapi.Failure) bool { return f.Instance == node.Node })
 	})
 	err := cmp.Or(s.printResult(instances, func(p *printer) {
@@ -48,6 +48,7 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 		for _, node := range unhealthyNodes {
 			p.printLine("Node %s of %s: %s", cmp.Or(node.Node, "list"), node.Service, describeNodeProblem(node))
 		}
+		printFormatGates(p, status.Nodes)
 		p.printLine("%d healthy, %d with problems, %d without an answer", len(s.selected)-len(unhealthy), len(unhealthy)-len(failures), len(failures))
 	}), s.checkFailures(failures))
 	if err == nil && len(unhealthy) > 0 {

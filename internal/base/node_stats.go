@@ -27,6 +27,10 @@ type MembershipStats struct {
 	Deployment string `json:"deployment,omitempty"`
 	// Lock is the id in the lock that the node has accepted, or is empty. The node runs instances only while that equals Deployment.
 	Lock string `json:"lock,omitempty"`
+	// DatabaseFormat is the format to which the service's databases rise. Release b445def9 omits it, and can return while it is 7.
+	DatabaseFormat int `json:"database_format,omitempty"`
+	// KeepsOldFormats says that the node has the setting KeepOldFormats.
+	KeepsOldFormats bool `json:"keeps_old_formats,omitempty"`
 	// Formed says that the service's instances have been created.
 	Formed   bool              `json:"formed"`
 	Replicas int               `json:"replicas"`

@@ -211,7 +211,7 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 		m.closeStream(s, err, due)
 		return
 	}
-	if !m.confirmDeployment(s.link, due) {
+	if !m.confirmDeployment(s.link, due) || !m.checkRelease(s.link, s.endpoint, due) {
 		return
 	}
 	if s.id == directStreamID {
@@ -240,6 +240,9 @@ func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
 	}
 	if err := m.checkOpen(l, endpoint, frame); err != nil {
 		l.sendControl(controlFrame{kind: kindClose, streamID: frame.streamID, reason: err.Error()})
+		return
+	}
+	if !m.checkRelease(l, endpoint, due) { // The peer repeats its request.
 		return
 	}
 	l.sendControl(controlFrame{kind: kindAccept, streamID: frame.streamID, term: addressed.term})

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -18,15 +18,38 @@ func (n *Node) getMaxDatabaseFormat() int {
 // hasFormat reports whether every node of the service is known to read the database format version. It requires the mutex.
 func (n *Node) hasFormat(version int) bool { return n.record.DatabaseFormat >= version }
 
-// raiseDatabaseFormat writes this release's format into the record once every node that is not dead has reported it. An
-// earlier release drops that field, so its digest would differ from then on.
+// getReadableFormat returns the latest database format that the node reports to read.
+func (n *Node) getReadableFormat() int {
+	return cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion)
+}
+
+// limitFormat returns the latest database format to which a node lets its service rise.
+func limitFormat(readableFormat int, keepsOldFormats bool) int {
+	if keepsOldFormats {
+		return record.DecisionFormat
+	}
+	return readableFormat
+}
+
+// findCommonFormat returns the latest database format that this node and all members allow.
+func (n *Node) findCommonFormat() int {
+	format := limitFormat(n.getReadableFormat(), n.options.KeepsOldFormats)
+	for _, m := range n.members.listMembers(responseTimeout) {
+		format = min(format, limitFormat(m.report.DatabaseFormat, m.report.KeepsOldFormats))
+	}
+	return format
+}
+
+// raiseDatabaseFormat opens the format gate: it writes findCommonFormat into the record once every node that is not dead has reported.
+// Without its lock the service runs nothing, so the earlier release must still be able to return.
 func (n *Node) raiseDatabaseFormat() {
-	if n.isRecovering { // The CLI that recovers a database can be of a later release than its service.
+	// The CLI that recovers a database can be of a later release than its service.
+	if n.isRecovering || n.record.Deployment == 0 || !n.isRecordChooser() || n.usesLocks && n.checkDiskID() != nil {
 		return
 	}
-	if n.record.Deployment != 0 && !n.hasFormat(record.FormatVersion) && n.isRecordChooser() && n.members.hasHeardAllNodes() &&
-		!slices.ContainsFunc(n.members.listMembers(responseTimeout), mayHaveOlderFormat) && !n.hasLiveNode(mayHaveOlderFormat) && !n.needsDeadNodes() {
-		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: record.FormatVersion}))
+	isUnheard := func(m *member) bool { return m == nil }
+	if format := n.findCommonFormat(); !n.hasFormat(format) && n.members.hasHeardAllNodes() && !n.hasLiveNode(isUnheard) && !n.needsDeadNodes() {
+		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: format}))
 	}
 }
 
@@ -44,10 +67,6 @@ func (n *Node) needsDeadNodes() bool {
 		}
 	}
 	return len(n.record.ListNodes(membership.Active)) < n.getReplicaCount() || n.getService().Instances > 0 && len(n.listMissingInstances()) > 0
-}
-
-func mayHaveOlderFormat(m *member) bool {
-	return m == nil || m.report.DatabaseFormat < record.FormatVersion
 }
 
 // isOutdatedNode reports whether node runs a release that cannot read the service's databases, as after a rollback.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/membership"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
@@ -107,7 +106,7 @@ func (n *Node) updateOwnEntry() {
 		setAddresses(&own, n.members.listAddresses(own.Name, n.processID), n.options.Host)
 	}
 	if !n.isRecovering { // Recover does not know the node's program.
-		own.IsPinned = n.isPinned() && n.record.DatabaseFormat >= record.DecisionFormat
+		own.IsPinned = n.isPinned()
 	}
 	own.State = n.chooseOwnState(own)
 	if n.record.Differs(own) && (own.State != state.written.State || own.IsRestarting != state.written.IsRestarting || now >= state.nextWriteTime) {

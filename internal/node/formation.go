@@ -225,9 +225,7 @@ func (n *Node) startRecord(service directory.Service) {
 	case !isRequested || !n.canStartFormation() || len(others) > 0 && others[0].report.Node < n.options.Self.Name:
 	case isRestore || n.isNewToOtherServices():
 		n.addNodes(n.options.GetDirectory().ListNodes(service.Name))
-		// An earlier release drops IsRestored, so the founders would never report the same record.
-		isRestored := isRestore && !slices.ContainsFunc(others, mayHaveOlderFormat)
-		n.setRecord(n.record.Merge(membership.Record{Formation: membership.Forming, IsRestored: isRestored}))
+		n.setRecord(n.record.Merge(membership.Record{Formation: membership.Forming, IsRestored: isRestore}))
 	default:
 		return
 	}

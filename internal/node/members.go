@@ -55,7 +55,9 @@ type memberTable struct {
 	lookupErr error
 	// foreignTargets holds the targets whose latest dial has reached another deployment.
 	foreignTargets map[string]bool
-	published      []byte
+	// refusalTimes holds when each node of an old release was last refused.
+	refusalTimes map[string]time.Duration
+	published    []byte
 	// nextReportTime is when published is repeated. From repeatEndTime on, only nodes that send no probes get the repetitions.
 	nextReportTime, repeatEndTime time.Duration
 	// wasHandingOver says that the previous report had an instance that was stopping.
@@ -67,6 +69,7 @@ func newMemberTable(n *Node) memberTable {
 	return memberTable{
 		node: n, network: n.mux.NewNodeEndpoint(mux.ReportProtocol, true), byName: map[string]*member{}, connCounts: map[string]int{},
 		byConn: map[base.Conn]*reportConn{}, nextDialTimes: map[string]time.Duration{}, foreignTargets: map[string]bool{},
+		refusalTimes: map[string]time.Duration{},
 	}
 }
 

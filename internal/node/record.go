@@ -13,6 +13,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // recordFanOut bounds the connections that get the record in one pass, apart from new ones. The others get it from those.
@@ -283,6 +284,7 @@ func (n *Node) getMembershipStats() (stats base.MembershipStats) {
 	if stats.Formed, stats.Replicas = n.isFormed(), n.getReplicaCount(); n.record.Deployment != 0 {
 		stats.Deployment = fmt.Sprintf("%016x", n.record.Deployment)
 	}
+	stats.DatabaseFormat, stats.KeepsOldFormats = max(n.record.DatabaseFormat, record.DecisionFormat), n.options.KeepsOldFormats
 	if lock := n.getLock(); lock != nil {
 		stats.Lock = lock.ID.String()
 	}

@@ -189,8 +189,14 @@ func (t *memberTable) decodeFrame(source *reportConn, frame []byte) error {
 	if !base.IsAddress(source.Peer()) && received.Node != source.Peer() {
 		return fmt.Errorf("the report of node %q names node %q", source.Peer(), received.Node)
 	}
+	if err := base.ValidateName("node", received.Node); err != nil {
+		return err
+	}
+	if err := t.node.checkRelease(&received); err != nil {
+		return err
+	}
 	source.report, source.encoded = received, bytes.Clone(frame)
-	return base.ValidateName("node", received.Node)
+	return nil
 }
 
 // admitSender returns the member that has sent the latest report of source, or nil if that is this node or belongs to no

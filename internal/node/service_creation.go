@@ -8,7 +8,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/membership"
-	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -226,15 +225,6 @@ func (n *Node) drawID() {
 	n.addNodes(n.options.GetDirectory().ListNodes(n.options.Self.Service))
 	n.setRecord(n.record.Merge(drawn))
 	n.logger.Info("the service is being created", "id", n.getDiskID())
-}
-
-// findCommonFormat returns the latest database format that this node and all members report.
-func (n *Node) findCommonFormat() int {
-	format := cmp.Or(n.options.Environment.ReportedDatabaseFormat, record.FormatVersion)
-	for _, m := range n.members.listMembers(responseTimeout) {
-		format = min(format, m.report.DatabaseFormat)
-	}
-	return format
 }
 
 // isNewInstance reports whether the request in effect creates instance.
