@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -35,7 +34,7 @@ func TestQuickstartRunsInAnotherModule(t *testing.T) {
 		command.Dir = moduleDirectory
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		return regexp.MustCompile(`(?m)^.* INFO (group is formed|replica leads|replica is confirmed) .*\n`).ReplaceAllString(string(output), "")
+		return string(output)
 	}
 	runCommand("go", "build", "-buildvcs=false", "-o", "quickstart")
 	require.Equal(t, "charged 2500 cents, receipt 1\n", runCommand("./quickstart"))

@@ -95,12 +95,26 @@ func TestNewServiceKnowsEveryInstanceThatItConfirms(t *testing.T) {
 }
 
 func TestTwoBackupsDoNotConfirmEachOther(t *testing.T) {
+	t.Run("backup", func(t *testing.T) { testTwoCopiesAreRefused(t, createMarkedBackup) })
+	t.Run("plain copy", func(t *testing.T) { testTwoCopiesAreRefused(t, createPlainCopy) })
+}
+
+// createPlainCopy reads the closed database at path. restore puts it on an otherwise empty disk.
+func createPlainCopy(t *testing.T, path string) (restore func()) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return func() {
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Dir(path)), os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+	}
+}
+
+func testTwoCopiesAreRefused(t *testing.T, createCopy func(t *testing.T, path string) (restore func())) {
 	ctx, caller, callee := startPair(t, handleCharge)
 	completeCall(t, caller, charge, 1)
 	callee.Stop()
 	id := kerneltest.Call(caller, charge, 2)
 	caller.Stop()
-	restoreCaller, restoreCallee := createMarkedBackup(t, caller.Config.Path), createMarkedBackup(t, callee.Config.Path)
+	restoreCaller, restoreCallee := createCopy(t, caller.Config.Path), createCopy(t, callee.Config.Path)
 	caller.Cluster.Start()
 	requireDone(t, caller, charge, id, 2)
 	caller.Stop()
@@ -292,7 +306,7 @@ func TestEmptyInstancesOfOnlyServiceWaitForSiblingThatKnowsThem(t *testing.T) {
 	}
 }
 
-func TestTwoSimultaneousMovesContinueOpenCall(t *testing.T) {
+func TestTwoCopiedDirectoriesContinueOpenCallOnlyAsDeclaredMoves(t *testing.T) {
 	ctx, caller, callee := startPair(t, handleCharge)
 	completeCall(t, caller, charge, 1)
 	callee.Stop()
@@ -302,6 +316,10 @@ func TestTwoSimultaneousMovesContinueOpenCall(t *testing.T) {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(node.Config.Path))))
 		node.Config.Path = filepath.Join(directory, filepath.Base(node.Config.Path))
+		err := node.Open()
+		require.ErrorIs(t, err, callkernel.ErrWrongDatabase)
+		_, identityPath, _ := strings.Cut(err.Error(), "its original has not run since, delete ")
+		require.NoError(t, os.Remove(identityPath))
 		require.NoError(t, node.Open())
 	}
 	handleCharge(callee.Kernel)

@@ -67,6 +67,14 @@ func (f fileSet) createFile() error {
 	return file.Close()
 }
 
+// ResolveFileIdentity is GetFileIdentity for a file of environment, which can replace the identity or have a file system without any.
+func ResolveFileIdentity(path string, environment base.Environment) (string, error) {
+	if environment.FileIdentity != "" || environment.VFS != "" {
+		return environment.FileIdentity, nil
+	}
+	return GetFileIdentity(path)
+}
+
 // GetFileIdentity returns a text that differs for a copy of the file, even one that reuses its inode
 // number, and that survives renames, remounts and reboots. It does not open the file.
 func GetFileIdentity(path string) (string, error) {

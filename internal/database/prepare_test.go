@@ -239,7 +239,6 @@ func TestDamagedWALIsRefusedUntilAdopted(t *testing.T) {
 		content, err := os.ReadFile(killed + walSuffix)
 		require.NoError(t, err)
 		content[bytes.Index(content, []byte(body))] ^= 1
-		clear(content[32+db.writer.CountWALFrames()*(24+4096)+24:]) // The parity record after the sync marker would repair the last commit.
 		require.NoError(t, os.WriteFile(killed+walSuffix, content, base.FileMode))
 		_, err = Open(Options{Path: killed})
 		requireCode(t, base.CodeCorrupt, err)

@@ -2,7 +2,6 @@ package database
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"os"
 	"testing"
@@ -95,13 +94,6 @@ func TestWALThatWasDeletedAfterCrashIsReported(t *testing.T) {
 	require.Equal(t, []int64{1, 2, 3}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
 }
 
-func TestAdoptRepairsLastCommit(t *testing.T) {
-	path := copyAsAfterKill(t, commitNamedItems(t))
-	flipWALBit(t, path, "item-3")
-	require.NoError(t, Adopt(path, base.Environment{}))
-	require.Equal(t, []int64{1, 2, 3}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
-}
-
 func TestTruncatedDatabaseWithWALCommitsIsCorrupt(t *testing.T) {
 	sourcePath := commitNamedItems(t)
 	for _, hasWAL := range []bool{true, false} {
@@ -124,22 +116,6 @@ func TestEmptyDatabaseWithoutWALCommitsIsInitialized(t *testing.T) {
 	require.NoError(t, os.Truncate(path, 0))
 	require.NoError(t, os.Truncate(path+walSuffix, 32)) // Only the header remains.
 	require.Empty(t, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
-}
-
-func TestReaderDoesNotHideDamageToLastCommitWithoutSyncMarker(t *testing.T) {
-	const walHeaderBytes, frameHeaderBytes = 32, 24
-	path := copyWithWALLink(t, commitNamedItems(t))
-	editWAL(t, path, func(content []byte) {
-		frameBytes, offset := frameHeaderBytes+int(binary.BigEndian.Uint32(content[8:])), bytes.Index(content, []byte("item-3"))
-		content[offset] ^= 1
-		commitEnd := walHeaderBytes + ((offset-walHeaderBytes)/frameBytes+1)*frameBytes
-		clear(content[commitEnd:][:frameHeaderBytes])
-	})
-	runOtherProgram(t, path, selectItems)
-	_, err := Open(Options{Path: path})
-	requireCode(t, base.CodeCorrupt, err)
-	require.NoError(t, os.Rename(path+walLinkSuffix, path+walSuffix))
-	require.Equal(t, []int64{1, 2, 3}, queryIntegers(t, openTestDB(t, Options{Path: path}), selectItems))
 }
 
 func TestWALThatWasDeletedAfterRestartAndCrashIsReported(t *testing.T) {

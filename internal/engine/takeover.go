@@ -59,10 +59,14 @@ func (e *Engine) Announce(ctx context.Context) error {
 func (e *Engine) prepareMeta(meta *record.Meta, fileIdentity string) (isVouchedFor bool) {
 	groupIdentity := record.GroupIdentityPrefix + e.leadership.Lineage
 	isVouchedFor = meta.FileIdentity == groupIdentity && !e.leadership.IsSoleVoter
-	if meta.FileIdentity == fileIdentity {
-		meta.FileIdentity = groupIdentity // A single copy has become a group.
-	} else if meta.FileIdentity != groupIdentity && strings.HasPrefix(meta.FileIdentity, record.GroupIdentityPrefix) {
+	switch {
+	case meta.FileIdentity == fileIdentity: // The database is new, or an unreplicated one has become a group.
+		meta.FileIdentity = groupIdentity
+	case meta.FileIdentity == groupIdentity || meta.FileIdentity == record.ForcedFileIdentity:
+	case e.leadership.IsContinuation && strings.HasPrefix(meta.FileIdentity, record.GroupIdentityPrefix):
 		meta.FileIdentity = record.ForcedFileIdentity
+	default: // A plain copy of the file has formed the group. It can be as old as any backup.
+		meta.FileIdentity = record.BackupFileIdentity
 	}
 	if meta.Running = meta.Running && !e.leadership.IsPredecessorAlive; meta.Running {
 		meta.CrashTakeovers++

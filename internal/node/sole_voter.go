@@ -35,6 +35,9 @@ func (n *Node) awaitsDepartedNode() bool {
 // listPossibleVoters returns the other nodes to which the group of instance may have grown, and how many of them include a voter for certain.
 func (n *Node) listPossibleVoters(instance string) (names []string, requiredCount int) {
 	service, replicaCount := n.getService(), max(n.targets.replicaCount, n.getReplicaCount())
+	if replicaCount == 1 && service.Instances == 0 && !n.statuses[instance].HasGrown { // The only copy of a listed instance never leaves its node.
+		return nil, 0
+	}
 	order := n.targets.orders[instance]
 	if replicaCount == 1 {
 		order = n.targets.ownOrder[:min(len(n.targets.ownOrder), directory.DefaultReplicas)]

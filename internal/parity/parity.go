@@ -1,6 +1,6 @@
-// Package parity protects the last synced write of an append-only file. After a power loss, damage to that write looks like a
-// torn write, which recovery discards. A record that the same sync makes durable lets recovery restore any one block of it,
-// and one word in each other block.
+// Package parity reads the records with which b445def9 protected the last synced write of a single copy's WAL or log. After a power
+// loss, damage to that write looks like a torn write, which recovery discards. A record restores any one block of it, and one word
+// in each other block.
 //
 // A record has two blocks, begins at a multiple of their size after the protected range, and may be overwritten by the next write:
 //
@@ -22,8 +22,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// RecordBytes is the size of a record.
-const RecordBytes = 2 * blockBytes
+// recordBytes is the size of a record.
+const recordBytes = 2 * blockBytes
 
 const (
 	blockBytes                                      = 4096
@@ -31,24 +31,10 @@ const (
 	maxReadBytes                                    = 64 * blockBytes
 )
 
-// GetRecordOffset returns the first offset from minOffset on at which a record can begin.
-func GetRecordOffset(minOffset int64) int64 { return GetBlockStart(minOffset + blockBytes - 1) }
+// getRecordOffset returns the first offset from minOffset on at which a record can begin.
+func getRecordOffset(minOffset int64) int64 { return getBlockStart(minOffset + blockBytes - 1) }
 
-// GetBlockStart returns the start of the block that contains offset.
-func GetBlockStart(offset int64) int64 { return offset - offset%blockBytes }
-
-// AppendRecord appends the record for the range from start to end of a file, whose bytes content returns. Only a
-// FindRepair with the same key uses the record.
-func AppendRecord(buffer []byte, content io.Reader, start, end int64, key uint64) ([]byte, error) {
-	buffer = append(buffer, make([]byte, RecordBytes)...)
-	record := buffer[len(buffer)-RecordBytes:]
-	hash, err := combineBlocks(record, content, start, end)
-	binary.LittleEndian.PutUint64(record[hashOffset:], hash)
-	binary.LittleEndian.PutUint64(record[startOffset:], uint64(start))
-	binary.LittleEndian.PutUint64(record[endOffset:], uint64(end))
-	binary.LittleEndian.PutUint64(record, computeHeaderChecksum(record, key))
-	return buffer, err
-}
+func getBlockStart(offset int64) int64 { return offset - offset%blockBytes }
 
 func computeHeaderChecksum(record []byte, key uint64) uint64 {
 	return xxhash.Sum64(record[hashOffset:headerBytes]) ^ key
@@ -84,7 +70,7 @@ func hashBlock(offset int64, block []byte) uint64 {
 func visitBlocks(content io.Reader, start, end int64, visit func(offset int64, block []byte)) error {
 	buffer := make([]byte, min(end-start, maxReadBytes))
 	for start < end {
-		chunk := buffer[:min(end, GetBlockStart(start)+maxReadBytes)-start]
+		chunk := buffer[:min(end, getBlockStart(start)+maxReadBytes)-start]
 		if _, err := io.ReadFull(content, chunk); err != nil {
 			return err
 		}
@@ -105,10 +91,10 @@ type Repair struct {
 
 // FindRepair looks for a record with key whose range ends after offset. It returns nil if that range is intact or beyond repair.
 func FindRepair(file io.ReaderAt, offset int64, key uint64) (*Repair, error) {
-	first := GetRecordOffset(offset + 1)
+	first := getRecordOffset(offset + 1)
 	reader := bufio.NewReaderSize(io.NewSectionReader(file, first, math.MaxInt64-first), maxReadBytes)
 	for {
-		record, err := reader.Peek(RecordBytes)
+		record, err := reader.Peek(recordBytes)
 		if errors.Is(err, io.EOF) {
 			return nil, nil
 		}

@@ -3,17 +3,25 @@ package parity
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
+// buildProtectedFile returns end pseudo-random bytes, followed by the record that b445def9 has written for them.
+func buildProtectedFile(t *testing.T, end int64, recordFileName string) []byte {
+	content := make([]byte, getRecordOffset(end))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	record, err := os.ReadFile(filepath.Join("testdata", recordFileName))
+	require.NoError(t, err)
+	return append(content, record...)
+}
+
 func TestRecordRepairsExactlyOneBlock(t *testing.T) {
 	const start, end, key = 512, maxReadBytes + 2*blockBytes + 100, 7
-	content := make([]byte, GetRecordOffset(end))
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	content, err := AppendRecord(content, bytes.NewReader(content[start:end]), start, end, key)
-	require.NoError(t, err)
+	content := buildProtectedFile(t, end, "long-range.record")
 	findRepair := func(damaged []byte, offset int64, key uint64) *Repair {
 		repair, err := FindRepair(bytes.NewReader(damaged), offset, key)
 		require.NoError(t, err)
@@ -37,10 +45,7 @@ func TestRecordRepairsExactlyOneBlock(t *testing.T) {
 
 func TestRecordRepairsOneWordInEachBlock(t *testing.T) {
 	const start, end, key = 515, 5*blockBytes + 100, 7
-	content := make([]byte, GetRecordOffset(end))
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	content, err := AppendRecord(content, bytes.NewReader(content[start:end]), start, end, key)
-	require.NoError(t, err)
+	content := buildProtectedFile(t, end, "short-range.record")
 	for _, clearedBytes := range []int{0, blockBytes} {
 		damaged := bytes.Clone(content)
 		for _, offset := range []int{start, 2*blockBytes - 1, 2*blockBytes + 9, 3*blockBytes + 9, end - 1} {

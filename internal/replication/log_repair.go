@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -17,13 +16,6 @@ const (
 	maxUnreadableBlocks = 16
 )
 
-// needsLogParity reports whether the log has commits that no other voter has.
-func (n *Node) needsLogParity() bool {
-	return slices.ContainsFunc(n.groups, func(g *group) bool {
-		return g.Configuration.isSoleVoter(n.options.Name) && !g.Configuration.IsForming
-	})
-}
-
 // getParityKey binds a parity record to the batch at f.offset.
 func (f *logFile) getParityKey() uint64 {
 	if f.offset == 0 {
@@ -32,16 +24,7 @@ func (f *logFile) getParityKey() uint64 {
 	return f.checksum
 }
 
-// appendParity appends the parity record of batch, which belongs at f.offset. The next batch overwrites it.
-func (f *logFile) appendParity(batch []byte) []byte {
-	end := f.offset + int64(len(batch))
-	padded := slices.Grow(batch, 2*parity.RecordBytes)
-	padded = append(padded, make([]byte, parity.GetRecordOffset(end)-end)...)
-	padded, _ = parity.AppendRecord(padded, bytes.NewReader(batch), f.offset, end, f.getParityKey()) // The reads cannot fail.
-	return padded
-}
-
-// readOrRepairBatch is readBatch, which it repeats if a parity record restores the batch.
+// readOrRepairBatch is readBatch, which it repeats if a parity record of b445def9 restores the batch.
 func (f *logFile) readOrRepairBatch() ([]byte, error) {
 	if batch, err := f.readBatch(); batch != nil || err != nil {
 		return batch, err

@@ -12,8 +12,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-func TestSoleVoterRepairsLastBatchWithoutRestartProof(t *testing.T) {
-	directory, _ := buildDirectoryAfterPowerLoss(t)
+// The fixture is the result of buildDirectoryAfterPowerLoss at b445def9.
+func TestSoleVoterRepairsLastBatchFromParity(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/parity")))
 	path := filepath.Join(directory, logFileNames[1])
 	opened, err := base.NewSystemFileSystem(base.FileHooks{}).CreateLogFile(path)
 	require.NoError(t, err)

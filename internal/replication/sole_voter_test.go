@@ -25,11 +25,21 @@ type soleVoter struct {
 
 func openSoleVoter(t *testing.T, directory string) soleVoter {
 	t.Helper()
-	node, err := openLog(t, nil, func(options *Options) {
-		options.LogDirectory, options.Limits.HeartbeatInterval = directory, 10*time.Millisecond
+	node, err := openSoleVoterLog(t, directory, func(*Options) {})
+	require.NoError(t, err)
+	return startSoleVoter(t, node, directory)
+}
+
+// openSoleVoterLog gives all directories the same file identity, so that a copy stands for the original after a power loss.
+func openSoleVoterLog(t *testing.T, directory string, configure func(*Options)) (*Node, error) {
+	return openLog(t, nil, func(options *Options) {
+		options.LogDirectory, options.Limits.HeartbeatInterval, options.Environment.FileIdentity = directory, 10*time.Millisecond, "original"
+		configure(options)
 		options.Storage = NewFileStorage(options.Environment, func(string) string { return filepath.Join(directory, replicaFileName) })
 	})
-	require.NoError(t, err)
+}
+
+func startSoleVoter(t *testing.T, node *Node, directory string) soleVoter {
 	node.SetPlacement(soleInstance, Placement{Nodes: []string{"a"}, ReplicaCount: 1})
 	node.SetCanRun(soleInstance, true)
 	node.CreateGroup(soleInstance, AdoptDatabase)

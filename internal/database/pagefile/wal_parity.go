@@ -10,21 +10,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/parity"
 )
 
-// getParityOffset leaves room for the sync marker after the commit.
-func (w *walWriter) getParityOffset() int64 {
-	return parity.GetRecordOffset(w.getCommitEnd() + frameHeaderBytes)
-}
-
-// writeParity follows the flush of a commit and precedes its sync. It also covers the bytes of the previous commit in its first block.
-func (w *walWriter) writeParity() (err error) {
-	start, end := parity.GetBlockStart(w.firstOffset), w.getCommitEnd()
-	content, key := io.NewSectionReader(w.File, start, end-start), binary.BigEndian.Uint64(w.commit.getSalt())
-	if w.parityRecord, err = parity.AppendRecord(w.parityRecord[:0], content, start, end, key); err != nil {
-		return err
-	}
-	return writeAt(w.File, w.parityRecord, w.getParityOffset())
-}
-
 // walEnd identifies the end of the commits that SQLite's recovery keeps. It is zero without a usable header.
 type walEnd struct {
 	header                walHeader
@@ -54,7 +39,7 @@ func (e *walEnd) findRepair(wal io.ReaderAt) (*parity.Repair, error) {
 	return parity.FindRepair(wal, getFrameOffset(e.frameCount, e.pageBytes), binary.BigEndian.Uint64(e.header[walSaltOffset:]))
 }
 
-// RepairWAL restores a damaged block of the last commit, without a sync.
+// RepairWAL restores a damaged block of the last commit from a parity record of b445def9, without a sync.
 func RepairWAL(wal base.File) (isRepaired bool, _ error) {
 	end, err := findWALEnd(wal)
 	if err != nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/parity"
 )
 
 const (
@@ -45,7 +44,6 @@ type walWriter struct {
 	// commitBytes counts what SQLite wrote between its last two syncs, and unsyncedBytes since then.
 	commitBytes, unsyncedBytes int64
 	pacer                      syncPacer
-	parityRecord               []byte
 }
 
 func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
@@ -183,7 +181,6 @@ func (w *walWriter) commitWithSync() error {
 	if err != nil {
 		return err
 	}
-	_ = w.writeParity() // The commit's frames are complete, so this must not fail it.
 	if err := w.layer.syncFile(w.File); err != nil {
 		return err
 	}
@@ -247,11 +244,12 @@ func (w *walWriter) commitThroughHook(capture *Capture) error {
 // flushAndPreallocate appends zeros after a commit that has extended the WAL. The next commits then overwrite, and
 // their syncs need not write the file's metadata. fallocate does not achieve that.
 func (w *walWriter) flushAndPreallocate() (err error) {
-	end, parityEnd := w.getCommitEnd(), w.getParityOffset()+parity.RecordBytes
-	if err := w.flush(); err != nil || parityEnd <= w.knownSize {
+	end := w.getCommitEnd()
+	markerEnd := end + frameHeaderBytes
+	if err := w.flush(); err != nil || markerEnd <= w.knownSize {
 		return err
 	}
-	if w.knownSize, err = w.Size(); err != nil || w.knownSize >= parityEnd {
+	if w.knownSize, err = w.Size(); err != nil || w.knownSize >= markerEnd {
 		return err
 	}
 	for targetSize := end + min(end, maxPreallocatedBytes); w.knownSize < targetSize; {

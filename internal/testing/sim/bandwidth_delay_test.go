@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	slowSyncDuration = 300 * time.Millisecond
+	// slowSyncDuration makes the commit of a single copy, which has two syncs, take 300 ms.
+	slowSyncDuration = 150 * time.Millisecond
 	// adaptationDuration lets batches and windows grow, and covers the latency of the first calls.
 	adaptationDuration = 4 * time.Second
 )

@@ -23,6 +23,8 @@ type backup struct {
 	takenAt     base.WallTime
 	rowCount    int64
 	incarnation string
+	// fileIdentity is that of the target's files at takenAt.
+	fileIdentity string
 }
 
 var diskFaults = []func(*operator, *backup) error{
@@ -45,6 +47,7 @@ func (o *operator) takeBackup(target *node) (taken backup, err error) {
 	err = process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		target.Tracef("take a backup")
 		taken = backup{target: target, files: target.Disk.TakeSnapshot(), takenAt: base.NewWallTime(o.getTrueTime()), incarnation: stats.Incarnation}
+		taken.fileIdentity = target.FileIdentity
 		taken.rowCount, err = workload.CountRows(ctx, tx)
 		return err
 	})
@@ -57,8 +60,10 @@ func (o *operator) takeBackup(target *node) (taken backup, err error) {
 // checkBetweenTransactions returns an error if a transaction had written a row when the backup was taken. The row would
 // be older than the backup without being counted in it.
 func checkBetweenTransactions(process *cluster.Process, taken *backup) error {
-	if _, err := process.Kernel.GetStats(process.Context()); err != nil { // It returns after that transaction has ended.
+	if stats, err := process.Kernel.GetStats(process.Context()); err != nil { // It returns after that transaction has ended, unless that takes long.
 		return err
+	} else if stats.Mode == callkernel.ModeWaiting {
+		return fmt.Errorf("%s is in a slow commit", taken.target.Name)
 	}
 	var laterRows checker.History
 	err := process.Kernel.View(process.Context(), func(ctx context.Context, tx *callkernel.Tx) error {
@@ -97,6 +102,17 @@ func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
 	})
 }
 
+// rollBackFiles gives the target the files of source. If their identity has changed since, they are a copy, of which a node accepts only the database.
+func (o *operator) rollBackFiles(source *backup) (err error) {
+	files := source.files
+	if files != nil && source.fileIdentity != source.target.FileIdentity {
+		if files, err = o.ExtractDatabase(files); err != nil {
+			return err
+		}
+	}
+	return o.replaceFiles(source, files)
+}
+
 // addRollback adds the loss of a restore under the same file identity.
 func (o *operator) addRollback(source *backup) (*openLoss, error) {
 	informed, err := o.listInformedPeers(source)
@@ -119,7 +135,7 @@ func (o *operator) restoreInPlace(source *backup) error {
 	loss.requiredObjectors = slices.DeleteFunc(slices.Clone(loss.informedPeers), func(peer *node) bool {
 		return peer.Process == nil || !o.isWitness(peer, source.target) && !slices.Contains(knownPeers, peer.Name)
 	})
-	return o.replaceFiles(source, source.files)
+	return o.rollBackFiles(source)
 }
 
 // forceConfirmation acts as an operator who wrongly overrides the wait for silent peers.
@@ -137,7 +153,7 @@ func (o *operator) restoreInPartition(source *backup) error {
 	}
 	source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, true)
 	defer source.target.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Inbound, false)
-	if err := o.replaceFiles(source, source.files); err != nil {
+	if err := o.rollBackFiles(source); err != nil {
 		return err
 	}
 	o.Sleep(o.limits.VerifyTimeout + time.Second)
@@ -157,11 +173,7 @@ func (o *operator) restoreAsCopy(source *backup) (err error) {
 	if loss.requiredObjectors, err = o.listInformedPeers(source); err != nil {
 		return err
 	}
-	files, err := o.ExtractDatabase(source.files)
-	if err != nil {
-		return err
-	}
-	return o.replaceFiles(source, files)
+	return o.rollBackFiles(source)
 }
 
 // emptyDisk has no case within the limit, because an empty database has nothing to execute again.
@@ -202,7 +214,7 @@ func (o *operator) moveDatabase(source *backup) error {
 		o.moves = append(o.moves, backup{target: target, takenAt: base.NewWallTime(o.getTrueTime())})
 		target.onAvailable = func() { o.moves = slices.DeleteFunc(o.moves, func(move backup) bool { return move.target == target }) }
 	}
-	if len(o.openLosses) > 0 {
+	if len(o.openLosses) > 0 || len(o.moves) > 1 { // Two copies do not confirm each other.
 		o.allowFencesOfMoves()
 	}
 	return nil

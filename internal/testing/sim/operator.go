@@ -60,7 +60,7 @@ func (o *operator) addLoss(source *backup) *openLoss {
 	return loss
 }
 
-// allowFencesOfMoves is for runs with a lost disk, whose instance can no longer confirm a moved database.
+// allowFencesOfMoves is for runs with a lost disk or another copy, whose instance can no longer confirm a moved database.
 func (o *operator) allowFencesOfMoves() {
 	moves := o.moves
 	o.moves = nil
@@ -83,7 +83,7 @@ func (o *operator) checkFenceOfMove(target *node, files disk.Snapshot) error {
 	o.Counters["move_fenced"]++
 	state, err := o.readKernelState(files)
 	// A full disk can prevent the fence from being saved.
-	if reason := state.Meta.Fence; reason != "" && !strings.Contains(reason, "has lost its own database") {
+	if reason := state.Meta.Fence; reason != "" && !strings.Contains(reason, "and so cannot confirm") {
 		return fmt.Errorf("the intact database of %s was fenced: %s", target.Name, reason)
 	}
 	return err
