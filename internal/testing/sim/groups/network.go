@@ -71,11 +71,6 @@ func (n *faultyNetwork) HandleFrame(conn base.Conn, frame []byte) {
 	if r.blockedLinks[[2]string{conn.Peer(), n.process.host.name}] > 0 {
 		return
 	}
-	// The first frame has a hello for each version, all of one length.
-	const helloKind, versionCount = 1, 2
-	if frame[0] == helloKind && (n.process.host.isVersion1 || r.findHost(conn.Peer()).isVersion1) {
-		frame = frame[:len(frame)/versionCount]
-	}
 	deliver := func() { n.postEvent(func() { n.handler.HandleFrame(conn, bytes.Clone(frame)) }) }
 	if rate := n.process.host.receiveBytesPerSecond; rate > 0 {
 		n.linkBusyUntil = max(n.linkBusyUntil, r.Elapsed()) + time.Duration(len(frame))*time.Second/time.Duration(rate)

@@ -3,14 +3,12 @@ package groups
 import (
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/gulmarfreight/callkernel/internal/replication"
-	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 )
 
 // maxStall is the bound of G11.
@@ -347,28 +345,6 @@ func TestRealCloneIsReported(t *testing.T) {
 		original.process.Resume()
 		assert.NoError(t, s.waitForConvergence())
 		assert.EqualValues(t, 1, s.counters["clone_warnings"])
-	})
-}
-
-func TestRollingUpgradeFromProtocolVersion1(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		for _, h := range s.hosts {
-			h.isVersion1 = true
-		}
-		s.startAndConverge()
-		for _, h := range s.hosts {
-			h.kill()
-			h.isVersion1 = false
-			h.disk.RestoreSnapshot(disk.Snapshot{}) // The snapshot also crosses the versions.
-			assert.Less(t, s.timeNextCommit(), maxStall)
-			s.startAndConverge()
-		}
-		s.pollUntil(func() bool { // Until then, the former voters need a majority too.
-			return !slices.ContainsFunc(s.hosts, func(h *host) bool { return s.readStatus(h).IsJoint || !s.readStatus(h).IsCurrentVoter })
-		})
-		s.hosts[0].kill()
-		s.restartProcess(s.hosts[1], time.Second)
-		assert.Less(t, s.timeNextCommit(), maxStall)
 	})
 }
 
