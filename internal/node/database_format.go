@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/record"
@@ -51,6 +52,20 @@ func (n *Node) raiseDatabaseFormat() {
 	if format := n.findCommonFormat(); !n.hasFormat(format) && n.members.hasHeardAllNodes() && !n.hasLiveNode(isUnheard) && !n.needsDeadNodes() {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: format}))
 	}
+}
+
+// findFirstLiveNode returns the first node of the record that is not dead, which opens the gate, or "".
+func (n *Node) findFirstLiveNode() string {
+	if index := slices.IndexFunc(n.record.Nodes, func(node membership.Node) bool { return node.State != membership.Dead }); index >= 0 {
+		return n.record.Nodes[index].Name
+	}
+	return ""
+}
+
+// awaitsFormatFrom reports whether this node needs a connection to node to learn that the gate has opened. A single copy has no
+// neighbor that would tell it, and the first node stops dialing at that moment.
+func (n *Node) awaitsFormatFrom(node string) bool {
+	return !n.hasFormat(record.FormatVersion) && node == n.findFirstLiveNode()
 }
 
 // needsDeadNodes reports whether the service has yet to replace its dead nodes, which may return with an earlier release.

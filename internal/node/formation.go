@@ -200,8 +200,7 @@ func (n *Node) isRecordChooser() bool {
 		n.usesLocks && n.record.Deployment == 0 {
 		return false
 	}
-	index := slices.IndexFunc(n.record.Nodes, func(node membership.Node) bool { return node.State != membership.Dead })
-	return index >= 0 && n.record.Nodes[index].Name == n.options.Self.Name
+	return n.findFirstLiveNode() == n.options.Self.Name
 }
 
 func (n *Node) startRecord(service directory.Service) {

@@ -65,7 +65,7 @@ func (t *memberTable) maintainConnections() {
 	hasDNS, dialsAll := n.getService().DNS != "", n.getService().Instances > 0 || n.isRecordChooser() || n.options.IsObserver ||
 		n.isRecoveringWithoutLog() || len(n.init.calls) > 0
 	isDialed := func(name string) bool { // Single copies have no neighbors, and get the deployment id from the first nodes.
-		return dialsAll || n.targets.neighbors[name] || isRequester[name] ||
+		return dialsAll || n.targets.neighbors[name] || isRequester[name] || n.awaitsFormatFrom(name) ||
 			n.record.Deployment == 0 && slices.Contains(targets[:min(len(targets), directory.DefaultReplicas)], name)
 	}
 	for _, node := range n.record.Nodes { // A node that the directory or DNS omits can still hold replicas.
