@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,55 @@ func TestBookingsSurviveFaults(t *testing.T) {
 	}
 	callkerneltest.Run(t, options, func(t testing.TB, sim *callkerneltest.Simulation) {
 		simulateBookings(t, sim, 0.5, func(api provider.API) provider.API { return api })
+	})
+}
+
+func TestBookingsWaitWhileDockHandlerFails(t *testing.T) {
+	callkerneltest.Run(t, callkerneltest.Options{Seeds: 1, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		ledger, err := provider.OpenLedger(":memory:")
+		require.NoError(t, err)
+		defer ledger.Close()
+		instances := map[string]*callkerneltest.Instance{}
+		for _, service := range []string{"booking", "trucks", "payments", "docks"} {
+			instances[service] = sim.AddInstance(service+"-1", service, func(ctx context.Context, k *callkernel.Kernel) error {
+				return platform.SetUpService(ctx, k, simulatedProvider{sim, ledger}, "*/5 * * * *")
+			})
+		}
+		sim.Start()
+		alterDocks := func(statement string) {
+			require.NoError(t, instances["docks"].RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+				return k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+					_, err := tx.ExecContext(ctx, statement)
+					return err
+				})
+			}))
+		}
+		getMethodStats := func(service, method string) (found callkernel.MethodStats) {
+			require.NoError(t, instances[service].RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+				stats, err := k.GetStats(ctx)
+				if index := slices.IndexFunc(stats.Methods, func(other callkernel.MethodStats) bool { return other.Method == method }); index >= 0 {
+					found = stats.Methods[index]
+				}
+				return err
+			}))
+			return found
+		}
+
+		const bookingCount = 10
+		alterDocks("ALTER TABLE slots RENAME TO broken_slots")
+		for index := range bookingCount {
+			request := booking.Request{ID: fmt.Sprint("b", index), Truck: "truck-1", Pallets: 1, Card: "visa", Dock: "north"}
+			require.NoError(t, instances["booking"].RunClient(callOwner(booking.Create, request.ID, request)))
+		}
+		sim.Sleep(77 * time.Second)
+		require.Positive(t, getMethodStats("docks", "docks.reserve").SuspendedRuns)
+		sim.Sleep(30 * time.Minute)
+		require.Equal(t, bookingCount, getMethodStats("docks", "docks.reserve").SuspendedRuns)
+
+		alterDocks("ALTER TABLE broken_slots RENAME TO slots")
+		sim.WaitUntilIdle()
+		require.EqualValues(t, bookingCount, getMethodStats("booking", "booking.book").RunsFinished.Done)
+		require.Zero(t, getMethodStats("payments", "payments.refund").RunsFinished)
 	})
 }
 

@@ -75,7 +75,7 @@ type MethodStats struct {
 	FailingHooks int `json:"failing_hooks"`
 	// RetryingRuns have failed three or more times in a row. OpenRuns includes them.
 	RetryingRuns int `json:"retrying_runs"`
-	// SuspendedRuns do not fit the deployed code. OpenRuns includes them.
+	// SuspendedRuns keep failing without a retry limit, or do not fit the deployed code. OpenRuns includes them.
 	SuspendedRuns int `json:"suspended_runs"`
 	// SuspendedHooks have a payload that does not fit the deployed code. FailingHooks includes them.
 	SuspendedHooks int `json:"suspended_hooks"`

@@ -1,4 +1,4 @@
-# A re-drive of collected errors repeats the cleanup and succeeds (open)
+# A re-drive of collected errors repeats the cleanup and succeeds
 
 - **Found by:** a maintainer, while fixing [the case of a single error](redrive-releases-repeated-hold.md).
 - **Symptom:** A handler collects two errors with a completed step between them, and releases its compensated hold outside steps. Its re-drive holds, releases and is done.
@@ -9,4 +9,4 @@
   Seed 8 of `TestSurvivingEffectsBelongToOnePath` failed with "refused without a deploy". The only way past the refusal was `--force`, which drops the saved steps
   and so repeats the step between the errors. An override for each choice was not built: the implicit one of 71ddb16c [paid twice](repeated-redrive-overrides-refusal.md),
   and an explicit one would still stop each such re-drive of a correct handler. The prototype was not kept.
-- **Test:** `testdata/bugs/remaining/collected-errors-release-hold`.
+- **Fix:** The rule of [the re-drive of a prefix](../redrive-prefix.md). The step between the errors stands after the compensated hold, so the re-drive is refused, also for a handler without the release.

@@ -1,4 +1,4 @@
-# A re-drive after the upgrade charges twice for a step that was renamed under 0579392 (open)
+# A re-drive after the upgrade charges twice for a step that was renamed under 0579392
 
 - **Found by:** the model tester `crashes`.
 - **Symptom:** Under 0579392 a run charged in step A and failed. A deploy renamed A to B without a declaration, which 0579392 missed, and B was declined in a re-drive.
@@ -9,4 +9,4 @@
   Why the case still failed was not determined.
 - **Argument (from reading, and no proof that a fix is impossible):** The two failed runs have the same steps: a standing child of one `Build`, and a later failed child of another. No rule on those steps alone serves both.
 - **Not attempted:** Reading the superseded runs, which differ until they expire. A simple form of that [charged twice](continued-redrive-charges-renamed-step.md).
-- **Test:** `testdata/bugs/crashes/redrive-after-upgrade-charges-renamed-step`.
+- **Fix:** The rule of [the re-drive of a prefix](../redrive-prefix.md). A second re-drive of standing steps without sequence numbers is refused.

@@ -1,4 +1,4 @@
-# A handled error that the handler returns is retried after its fallback (open)
+# A handled error that the handler returns is retried after its fallback
 
 - **Found by:** a maintainer, while fixing the finds of the model tester `retries`.
 - **Symptom:** The card fails, a child charges the account, and the handler returns the first error: alone, as `"%w: %w"`, or joined with an error of no step.
@@ -18,5 +18,5 @@
   the run at the new step `card`, stops each handler with an alert or a cleanup step. Replaying the error once more would only pass the script, whose outage lasts one attempt.
   With a later error, the left handler is that of `TestStalledRunRetriesAllCollectedErrors`, whose last step fails until the first one succeeds.
 - **Failed attempt:** 123614cd kept the error beside any error of no step. That [blocked refunds](sentinel-error-blocks-refund.md) and is undone.
-- **Decision:** The safe side breaks a documented program, so the rule of 0579392 holds: a returned error is retried.
-- **Test:** The script and `TestHandledErrorJoinedWithPlainOneIsKnownToTakeBothBranches` are expected failures. The latter has the input that the property test no longer generates.
+- **Earlier decision:** The safe side breaks a documented program, so the rule of 0579392 holds: a returned error is retried.
+- **Fix:** The rule of [final errors](../final-step-errors.md). The card's error is either retried without reaching the handler, or final. The script checks both, and the property test generates this input again.

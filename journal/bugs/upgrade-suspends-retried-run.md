@@ -1,4 +1,4 @@
-# The upgrade from 0579392 suspends a run that had retried an error (open)
+# The upgrade from 0579392 suspends a run that had retried an error (limit)
 
 - **Found by:** the model tester `replays`.
 - **Symptom:** An unchanged handler that had saved a step on the path of an error is suspended at its next new step.
@@ -7,4 +7,4 @@
 - **Why no fix is possible** (an argument, not an attempt): The suggested order by attempt cannot tell those two apart, and would charge twice in the second case. The suspension names
   `DeclareRemovedStep`, which is also an upgrade step.
 - **Cost:** None.
-- **Test:** The case `replays/upgrade-suspends-retried-run` is expected to fail.
+- **Decision:** It is a [limit](../../docs/guarantees.md#the-limits-of-replay). Its script asserts the suspension, and that the declaration which it names ends it.

@@ -31,7 +31,7 @@ func (e *APIError) Error() string {
 func handleBooking(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
 	_, err := ck.Do(ctx, run, "charge-card", func(context.Context) (bool, error) {
 		lineCount, _ := strconv.Atoi(request.Detail)
-		return false, &APIError{502, strings.Repeat("<div><p>Bad gateway</p></div>\n", lineCount)}
+		return false, ck.Permanent(&APIError{502, strings.Repeat("<div><p>Bad gateway</p></div>\n", lineCount)})
 	})
 	if apiErr, ok := errors.AsType[*APIError](err); ok && apiErr.StatusCode == 502 {
 		_, err = ChargeAccount.RunChild(ctx, run, "account", request)

@@ -19,7 +19,7 @@ func handleBooking(ctx context.Context, run *ck.Run, request Request) (ck.Commit
 	hasOutage := isFlagSet("outage") // Both outside systems recover between two attempts.
 	_, err := ck.Do(ctx, run, "authorize-card", func(context.Context) (bool, error) {
 		if hasOutage {
-			return false, errors.New("the card network is unavailable")
+			return false, ck.Permanent(errors.New("the card is declined"))
 		}
 		return true, nil
 	})

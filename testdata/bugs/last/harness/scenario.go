@@ -63,7 +63,10 @@ func runBooking(ctx context.Context, k *ck.Kernel, run *ck.Run, request Request)
 		go func() { _, err := Pay.Wait(ctx, k, payment.ID()); result <- err }()
 		err = <-result
 	case "step":
-		_, err = ck.Do(ctx, run, "wait", func(ctx context.Context) (string, error) { return Pay.Wait(ctx, k, payment.ID()) })
+		_, err = ck.Do(ctx, run, "wait", func(ctx context.Context) (string, error) {
+			response, err := Pay.Wait(ctx, k, payment.ID())
+			return response, ck.Permanent(err)
+		})
 	default:
 		_, err = payment.Wait(ctx)
 	}

@@ -2,7 +2,8 @@ from cluster import run_case
 
 
 def execute_case(cluster):
-    """A run fails under 0579392, and is re-driven twice after the upgrade. With CONTROL=1, the current release runs it from the start."""
+    """A run fails under 0579392, and is re-driven twice after the upgrade. Its charge stands and follows a compensated hold, so both are refused.
+    With CONTROL=1, the current release runs it from the start."""
     cluster.set_flag("dock-closed")
     failed_id = cluster.submit_booking("b1")
     cluster.require_state(failed_id, "failed")
@@ -10,11 +11,8 @@ def execute_case(cluster):
     failed_id = cluster.redrive_call(failed_id)
     cluster.require_state(failed_id, "failed")
     cluster.set_flag("dock-closed", False)
-    status = cluster.wait_for_result(redrive_id := cluster.redrive_call(failed_id), 10)
-    if "redrive_refused" in status["error"]:
-        status = cluster.wait_for_result(cluster.redrive_call(redrive_id), 10)
-    print(status)
-    return ("done", ["hold", "charge", "release", "hold", "release", "hold"]), (status["state"], cluster.list_effects("payments", "b1"))
+    print(status := cluster.wait_for_result(cluster.redrive_call(failed_id), 10))
+    return ("redrive_refused", ["hold", "charge", "release"]), (status["error"].split(":")[0], cluster.list_effects("payments", "b1"))
 
 
 run_case(execute_case)

@@ -6,7 +6,7 @@ from cluster import Cluster, ReplyError, find_free_ports, wait_until
 class ListedCluster(Cluster):
     def __init__(self, shards):
         """shards maps each node's name to its shard ranges."""
-        self.nodes, self.processes, self.shards = list(shards), {}, shards
+        self.nodes, self.processes, self.releases, self.shards = list(shards), {}, {}, shards
         ports = find_free_ports(3 * len(shards))
         self.http_ports, self.peer_ports, self.admin_ports = ({node: ports.pop() for node in shards} for _ in range(3))
         self.distribute_directory(shards, self.nodes)

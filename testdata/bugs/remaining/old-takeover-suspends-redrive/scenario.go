@@ -33,6 +33,9 @@ func waitWhileFlagIsSet(ctx context.Context, run *ck.Run, flag string) error {
 
 // handleBooking is the same in every release, and takes the same steps in every attempt.
 func handleBooking(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
+	if isFlagSet("declared") {
+		run.DeclareAddedStep("hold")
+	}
 	if err := waitWhileFlagIsSet(ctx, run, "before-hold"); err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-from cluster import IS_CONTROL, run_case
+from cluster import IS_CONTROL, run_case, wait_until
 
 
 def execute_case(cluster):
@@ -16,6 +16,11 @@ def execute_case(cluster):
     if not IS_CONTROL:
         cluster.deploy_release(2)
     cluster.set_flag("before-hold", False)
+    if not IS_CONTROL:  # The default is a suspension, whose reason names the declaration.
+        wait_until("the suspension", lambda: 'DeclareAddedStep("hold")' in cluster.get_status(redrive_id)["error"])
+        assert cluster.list_effects("payments", "b1") == ["hold", "charge", "release"], "the suspended re-drive has had an effect"
+        cluster.set_flag("declared")
+        cluster.deploy_release(2)
     print(status := cluster.wait_for_result(redrive_id, 15))
     return ("done", ["hold", "charge", "release", "hold"]), (status["state"], cluster.list_effects("payments", "b1"))
 

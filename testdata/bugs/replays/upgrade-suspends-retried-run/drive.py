@@ -1,6 +1,6 @@
 import time
 
-from cluster import IS_CONTROL, run_case
+from cluster import IS_CONTROL, run_case, wait_until
 
 
 def execute_case(cluster):
@@ -13,6 +13,10 @@ def execute_case(cluster):
     time.sleep(2)  # The step "carrier" commits.
     cluster.deploy_release(3)
     cluster.send_signal(call_id, "approval", "carrier")
+    if not IS_CONTROL:  # The default is a suspension, whose reason names the declaration.
+        wait_until("the suspension", lambda: 'DeclareRemovedStep("report-delay")' in cluster.get_status(call_id)["error"])
+        cluster.set_flag("declared")
+        cluster.deploy_release(3)
     print(status := cluster.wait_for_result(call_id, 15))
     return "done", status["state"]
 

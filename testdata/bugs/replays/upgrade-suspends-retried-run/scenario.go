@@ -13,6 +13,9 @@ var Approval = ck.NewSignal[string]("approval")
 
 // handleBooking is the same in every release. Its first attempt reports a transient error in a step, and returns that error.
 func handleBooking(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
+	if isFlagSet("declared") {
+		run.DeclareRemovedStep("report-delay")
+	}
 	returnTrue := func(context.Context) (bool, error) { return true, nil }
 	if _, err := ck.Do(ctx, run, "charge", func(context.Context) (bool, error) {
 		if run.Info().Attempt == 1 {

@@ -17,7 +17,7 @@ func handleBooking(ctx context.Context, run *ck.Run, request Request) (ck.Commit
 		outageErr = errors.New("503 Service Unavailable")
 	}
 	request.Detail = "card"
-	_, cardErr := ck.Do(ctx, run, "authorize", func(context.Context) (bool, error) { return true, outageErr })
+	_, cardErr := ck.Do(ctx, run, "authorize", func(context.Context) (bool, error) { return true, ck.Permanent(outageErr) })
 	if cardErr != nil {
 		request.Detail = "account"
 	}

@@ -17,7 +17,8 @@ var (
 	errIncomplete = errors.New("the booking is incomplete")
 )
 
-// payWithFallback charges the account if the card fails. A later check outside steps fails during the same outage.
+// payWithFallback charges the account if the card fails, which is Permanent for the booking "declined". A later check outside
+// steps fails during the same outage.
 func payWithFallback(ctx context.Context, run *ck.Run, request Request) (err error) {
 	isTriggered, outageAttempts := isFlagSet("trigger"), 1
 	if request.Detail == "submit" && isTriggered {
@@ -25,6 +26,9 @@ func payWithFallback(ctx context.Context, run *ck.Run, request Request) (err err
 	}
 	hasOutage := run.Info().Attempt <= outageAttempts
 	_, cardErr := ck.Do(ctx, run, "authorize", func(context.Context) (bool, error) {
+		if hasOutage && request.Booking == "declined" {
+			return false, ck.Permanent(errors.New("402 Payment Required"))
+		}
 		if hasOutage {
 			return false, errors.New("503 Service Unavailable")
 		}

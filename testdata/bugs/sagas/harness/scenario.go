@@ -94,8 +94,10 @@ func runBooking(ctx context.Context, run *ck.Run, request Request) error {
 		}
 		return err
 	case "wait-for-approval":
-		if err := payDeposit(ctx, run, request); err != nil {
-			return err
+		for _, method := range []*ck.Method[Request, string]{Charge, Hold, Insure} { // No effect stands after the compensated hold.
+			if _, err := method.RunChild(ctx, run, method.String(), request); err != nil {
+				return err
+			}
 		}
 		_, err := Approval.Wait(ctx, run, "approval")
 		return err

@@ -13,12 +13,10 @@ def execute_case(cluster):
     cluster.set_flag("outage-insure", False)
     if not IS_CONTROL:
         cluster.deploy_release(1)
-    for _ in range(4):  # A refusal, a replay of the child's failure, and its retry.
-        print(status := cluster.wait_for_result(call_id := cluster.redrive_call(call_id), 10))
-        if status["state"] != "failed":
-            break
+    for _ in range(2):  # The charge of the child stands, and follows its compensated hold.
+        print(status := cluster.require_state(call_id := cluster.redrive_call(call_id), "failed"))
     print(effects := cluster.list_effects("payments", "b1"))
-    return ("done", ["charge"]), (status["state"], [effect for effect in effects if effect in ("charge", "invoice")])
+    return ("redrive_refused", ["charge"]), (status["error"].split(":")[0], [effect for effect in effects if effect in ("charge", "invoice")])
 
 
 run_case(execute_case)
