@@ -49,6 +49,8 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 	for _, r := range m.runs {
 		switch {
 		case r.State.IsFinal() || !isRequested[r.CallID]:
+		case r.current == nil && m.isHeld(r):
+			activities[r.CallID] = base.RunActivity{IsHeld: true}
 		case r.Wait != nil && len(r.Wait.Signals) > 0:
 			activities[r.CallID] = base.RunActivity{Signals: slices.Clone(r.Wait.Signals)}
 		case r.current != nil:

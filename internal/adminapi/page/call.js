@@ -40,7 +40,10 @@ function renderTrace(trace, withPayloads, source) {
 }
 
 const describeCancel = {
-  stopped: () => ({ tone: "good", content: "The cancel has stopped the call. Its page shows whether its work has been undone." }),
+  stopped: async ({ call_id, redrive }) => {
+    const trace = await sendRequest(`calls/${encodeURIComponent(redrive ?? call_id)}`).catch(() => undefined);
+    return { tone: "good", content: ["The cancel has stopped the call.", trace && createNote(createText(`Its state now: ${trace.diagnosis}`))] };
+  },
   already_finished: ({ state }) => ({ tone: "warning", content: `The call had already finished as ${state}, so the cancel changed nothing.` }),
   requested: () => ({ tone: "warning", content: "The request is saved, and the callee has not decided yet. The call's page will show the outcome." }),
 };
