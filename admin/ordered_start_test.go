@@ -14,7 +14,7 @@ import (
 func TestOrderedStartMakesEveryInstanceActive(t *testing.T) {
 	cluster := kerneltest.NewCluster(t, "payments-0", "payments-1")
 	for _, node := range cluster.Nodes {
-		node.StartUnconfirmed()
+		node.Start()
 		handler := newHandler(t, node, admin.Options{})
 		kerneltest.WaitUntil(t, node.Config.Instance+" is ready", func() bool {
 			return serveRequest(handler, "GET /readyz", "").Code == http.StatusOK

@@ -24,7 +24,7 @@ func serveSingleNode(t *testing.T, setUp func(context.Context, *callkernel.Kerne
 		callkernel.Instance{Name: "node", Service: "booking", Address: kerneltest.ReserveAddress(t)})
 	require.NoError(t, err)
 	node, err := callkernel.OpenNode(t.Context(), callkernel.NodeConfig{
-		Name: "node", DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Setup: setUp, MaxPayloadBytes: maxPayloadBytes,
+		Name: "node", DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Development: true, Setup: setUp, MaxPayloadBytes: maxPayloadBytes,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

@@ -58,7 +58,7 @@ func (s *Simulation) AddService(settings callkernel.Service, nodeCount int, setU
 
 func (s *Service) configureNode(process *cluster.Process, config *callkernel.NodeConfig, _ *base.Environment) {
 	deployed := s.releases[process.Build-1]
-	config.SchemaVersion, config.Setup = deployed.schemaVersion, deployed.setUp
+	config.SchemaVersion, config.Setup, config.Development = deployed.schemaVersion, deployed.setUp, true
 	if config.Setup == nil {
 		config.Setup = func(context.Context, *callkernel.Kernel) error { return nil }
 	}

@@ -27,7 +27,7 @@ func (l *suspensionLog) Write(line []byte) (int, error) {
 }
 
 func (s *Simulation) configureKernel(config *callkernel.Config) {
-	if s.options.Configure != nil {
+	if config.Development = true; s.options.Configure != nil {
 		s.options.Configure(config)
 	}
 	config.Logger = s.recordSuspensions(config.Logger)

@@ -149,7 +149,6 @@ func TestPeerThatMissedRetirementAcceptsReplacement(t *testing.T) {
 	d.waitForOutput("retired on 1 of 2 peers", "retire", "payments-1", "--yes")
 	d.payments.Config.Path = filepath.Join(t.TempDir(), "replacement.db")
 	d.payments.Start()
-	require.NoError(t, d.payments.Kernel.ForceInitService(t.Context()))
 	_, err := kerneltest.CallAndWait(d.booking, chargeMethod, "ok")
 	require.NoError(t, err)
 

@@ -59,7 +59,7 @@ func TestRecoverReportsWhatForcedReplicaLacked(t *testing.T) {
 	stem := d.getPath("instances/web-1")
 	web, err := callkernel.Open(t.Context(), callkernel.Config{
 		Instance: "web-1", Path: filepath.Join(t.TempDir(), "web-1.db"), Directory: d.nodes[0].Config().Directory, Logger: slog.New(slog.DiscardHandler),
-		TLS: &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"},
+		TLS: &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"}, Development: true,
 	})
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, web.Shutdown(context.Background())) }()

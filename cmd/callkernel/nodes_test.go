@@ -81,6 +81,7 @@ type contextTB struct {
 
 func (c contextTB) Context() context.Context { return c.ctx }
 
+// startNodes sets Development for listed nodes, which have no entry in listenAddresses.
 func (d *nodeDeployment) startNodes(ctx context.Context, t *testing.T, directoryContent string, listenAddresses []string) {
 	d.deployment = &deployment{tb: contextTB{t, ctx}, certsDirectory: t.TempDir()}
 	require.NoError(t, os.WriteFile(d.getPath("directory.yaml"), []byte(directoryContent), 0o600))
@@ -97,7 +98,7 @@ func (d *nodeDeployment) startNodes(ctx context.Context, t *testing.T, directory
 		d.startNode(index, callkernel.NodeConfig{
 			Name: fmt.Sprint("payments-", index), Service: "payments", DataDirectory: t.TempDir(), Directory: directory, ListenAddress: address,
 			TLS:    &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"},
-			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), ShutdownGracePeriod: time.Millisecond,
+			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), ShutdownGracePeriod: time.Millisecond, Development: address == "",
 			Setup: func(_ context.Context, k *callkernel.Kernel) error {
 				chargeMethod.Handle(k, handleCharge)
 				return nil
@@ -112,6 +113,7 @@ func (d *nodeDeployment) startNode(index int, config callkernel.NodeConfig) {
 		d.networks[index] = network
 		return network
 	}}
+	environment.RequiresInit = true
 	environment.ReportedDatabaseFormat = base.GetEnvironment(ctx).ReportedDatabaseFormat
 	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, environment), config)
 	require.NoError(d.tb, err)
@@ -172,7 +174,7 @@ func TestCommandsFollowInstanceThroughFailover(t *testing.T) {
 	t.Parallel()
 	d := startDNSNodes(t)
 	assert.Contains(t, d.waitForOutput("callkernel init", "status"), "no node runs the instance")
-	d.runCLI(0, "init", "payments", "--cert", d.getPath("services/payments.crt"))
+	d.runCLI(0, "init", "payments")
 	d.waitForStatus(0, hasCopies(3))
 	id, err := chargeMethod.Submit(t.Context(), d.nodes[0], "key", "block")
 	require.NoError(t, err)

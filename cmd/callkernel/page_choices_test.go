@@ -113,7 +113,7 @@ func TestOwnPageOfANodeNamesTheRecordsThatItLacks(t *testing.T) {
 		"listed": func(t *testing.T) *nodeDeployment { return startListedNodes(t) },
 		"DNS": func(t *testing.T) *nodeDeployment {
 			d := startDNSNodes(t)
-			d.runCLI(0, "init", "payments", "--cert", d.getPath("services/payments.crt"))
+			d.runCLI(0, "init", "payments")
 			return d
 		},
 	} {

@@ -40,7 +40,7 @@ func TestDiagnosisNamesCompensationOfAnotherInstance(t *testing.T) {
 		d.startNode(index, config)
 	}
 	submitter.Store(d.nodes[0])
-	d.runCLI(0, "init", "payments", "--cert", d.getPath("services/payments.crt"))
+	d.runCLI(0, "init", "payments")
 	d.waitForStatus(0, hasCopies(3))
 
 	cancelledID, err := hold.Submit(t.Context(), d.nodes[0], "cancelled", "block")

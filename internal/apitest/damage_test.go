@@ -70,7 +70,7 @@ func (f *damageFixture) readEverything(t *testing.T, node *kerneltest.Node) (err
 	if err := k.Start(ctx); err != nil {
 		return err
 	}
-	if err := k.ForceInitService(ctx); err != nil { // The fixture is older than the restart proof.
+	if err := k.ConfirmInstance(ctx, k.Instance().Name); err != nil { // The fixture is older than the restart proof.
 		return err
 	}
 	for request, id := range f.doneIDs {

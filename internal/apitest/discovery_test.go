@@ -49,6 +49,7 @@ func TestServiceFromDNSScalesWithItsRows(t *testing.T) {
 	for index := range s.configs {
 		config := &s.configs[index]
 		config.Service, config.Directory, config.Resolver, config.TLS, config.Insecure = "payments", directory, resolver, &serviceFiles, false
+		config.Development = false
 		config.ListenAddress = net.JoinHostPort(getAddress(index).String(), port)
 	}
 	caller, err := callkernel.Open(s.ctx, callkernel.Config{
@@ -57,6 +58,7 @@ func TestServiceFromDNSScalesWithItsRows(t *testing.T) {
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, caller.Shutdown(context.WithoutCancel(s.ctx))) })
+	kerneltest.InitService(s.ctx, t, caller, directory)
 	require.NoError(t, caller.Start(s.ctx))
 	requireRowCounts := func(expectedCount int) {
 		for amount := range 16 {
@@ -76,19 +78,19 @@ func TestServiceFromDNSScalesWithItsRows(t *testing.T) {
 	s.nodes = allNodes[:3]
 	s.startAllNodes()
 	s.waitUntil("a node asks for the initialization", func() bool {
-		return strings.HasSuffix(s.nodes[0].GetStats().Problem, `For a new service, run "callkernel init" once.`)
+		return strings.Contains(s.nodes[0].GetStats().Problem, `If it is new, run "callkernel init payments".`)
 	})
 	shortCtx, cancel := context.WithTimeout(s.ctx, 10*time.Millisecond)
 	defer cancel()
 	_, err = s.nodes[0].GetKernel(shortCtx)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[2]))
+	lock := kerneltest.InitService(s.ctx, t, s.nodes[2], directory)
 	requireRowCounts(1)
 
 	s.nodes = allNodes
 	s.startNode(3)
 	endIndex.Store(4)
-	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[3]), "a second initialization changes nothing")
+	require.Equal(t, lock, kerneltest.InitService(s.ctx, t, s.nodes[3]), "a second initialization changes nothing")
 	s.waitForKernelCounts(3, 1, 1, 1, 1)
 	requireRowCounts(2)
 

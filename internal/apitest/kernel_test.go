@@ -233,7 +233,7 @@ func TestPathIsAlwaysAFileName(t *testing.T) {
 func TestCallThatEndsBeforeStartStillRunsItsHook(t *testing.T) {
 	_, caller, _ := newPair(t)
 	require.NoError(t, caller.Open())
-	require.NoError(t, caller.Kernel.ForceInitService(t.Context()))
+	require.NoError(t, caller.Kernel.ConfirmInstance(t.Context(), caller.Config.Instance))
 	caller.Cancel(kerneltest.Call(caller, charge, 1))
 	caller.Stop()
 	startNode(caller, recordResults)

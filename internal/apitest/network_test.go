@@ -19,6 +19,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/certs/certstest"
+	"github.com/gulmarfreight/callkernel/internal/mux"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -37,7 +38,7 @@ func (n *filteredNetwork) Listen(address string, handler base.NetworkHandler) er
 }
 
 func (n *filteredNetwork) HandleFrame(conn base.Conn, data []byte) {
-	if frame, err := wire.DecodeFrame(data); err == nil {
+	if frame, err := wire.DecodeFrame(data); err == nil && !mux.IsMultiplexed(data) {
 		n.mutex.Lock()
 		frame.Messages = n.filter(frame.Messages)
 		n.mutex.Unlock()

@@ -4,15 +4,12 @@ import (
 	"bytes"
 	"context"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 const storedText = "a text that one page holds"
@@ -114,26 +111,4 @@ func TestDamagedReplicaOfNodeReturnsErrMoved(t *testing.T) {
 		return slices.ContainsFunc(slices.Concat(s.nodes[1].ListKernels(), s.nodes[2].ListKernels(), s.nodes[0].ListKernels()),
 			func(k *callkernel.Kernel) bool { return k.View(s.ctx, readText) == nil })
 	})
-}
-
-// The instance may have lost all its disks, and with them the idempotency key.
-func TestSubmitWaitsUntilNewDatabaseIsConfirmed(t *testing.T) {
-	s := newNodeService(t, 1, callkernel.Service{})
-	directory := s.configs[0].Directory
-	absent := callkernel.Instance{Name: "booking-1", Service: "booking", Address: kerneltest.ReserveAddress(t)}
-	require.NoError(t, directory.Replace(append(directory.ListInstances(), absent)...))
-	s.startAllNodes()
-	s.waitForKernelCounts(1, 1)
-	ctx, cancel := context.WithTimeout(s.ctx, 300*time.Millisecond)
-	defer cancel()
-	_, err := charge.Submit(ctx, s.nodes[0], "key", 1)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-
-	witness, err := callkernel.Open(s.ctx, callkernel.Config{
-		Instance: absent.Name, Path: filepath.Join(t.TempDir(), "booking.db"), Directory: directory, Insecure: true,
-	})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, witness.Shutdown(s.ctx)) }()
-	require.NoError(t, witness.Start(s.ctx))
-	require.Equal(t, 1, s.chargeAmount(0, "key", 1))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -36,6 +37,7 @@ func newNodeService(t *testing.T, nodeCount int, service callkernel.Service) *no
 func newSerialNodeService(t *testing.T, nodeCount int, service callkernel.Service) *nodeService {
 	ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
 	t.Cleanup(cancel)
+	ctx = base.WithEnvironment(ctx, base.Environment{RequiresInit: true})
 	s := &nodeService{t: t, ctx: ctx, nodes: make([]*callkernel.Node, nodeCount)}
 	var entries []callkernel.Instance
 	for index := range nodeCount {
@@ -46,7 +48,7 @@ func newSerialNodeService(t *testing.T, nodeCount int, service callkernel.Servic
 	require.NoError(t, err)
 	for _, entry := range entries {
 		s.configs = append(s.configs, callkernel.NodeConfig{
-			Name: entry.Name, DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Setup: setUpCharges,
+			Name: entry.Name, DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Development: true, Setup: setUpCharges,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), ShutdownGracePeriod: time.Millisecond,
 		})
 	}

@@ -24,12 +24,12 @@ func TestRolledBackPairWaitsForThirdAddressInDNS(t *testing.T) {
 	_, port, _ := net.SplitHostPort(kerneltest.ReserveAddress(t))
 	for index := range s.configs {
 		config := &s.configs[index]
-		config.Service, config.Resolver = "payments", dnsserver.NewResolver(server.GetAddress())
+		config.Service, config.Resolver, config.Development = "payments", dnsserver.NewResolver(server.GetAddress()), false
 		config.ListenAddress = net.JoinHostPort(addresses[index].String(), port)
 	}
 	s.checkPairRollback(s.configs[2].ListenAddress, func(nodeCount int) {
 		addressCount.Store(int32(nodeCount))
 		service := callkernel.Service{Name: "payments", Instances: 1, Keyed: true, DNS: "payments.test.:" + port, Replicas: nodeCount}
 		require.NoError(t, s.configs[0].Directory.ReplaceWithServices([]callkernel.Service{service}))
-	}, func() { require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[0])) })
+	}, func() { kerneltest.InitService(s.ctx, t, s.nodes[0], s.configs[0].Directory) })
 }

@@ -65,7 +65,7 @@ func runChildProcess(encodedSpec string) error {
 		}
 	}})
 	k, err := callkernel.Open(ctx, callkernel.Config{
-		Instance: spec.Instance, Path: spec.Path, Directory: directory, Insecure: true, Interceptor: &hasExecuted,
+		Instance: spec.Instance, Path: spec.Path, Directory: directory, Insecure: true, Development: true, Interceptor: &hasExecuted,
 	})
 	if err != nil {
 		return err

@@ -138,20 +138,23 @@ func TestCallAndWaitReturnsResponseOfOneCall(t *testing.T) {
 	require.ErrorIs(t, err, callkernel.ErrDeadlineExceeded)
 }
 
-// An empty disk looks like a first start until a peer has answered, so its rows may be missing.
+// The disk may have been rolled back, so its rows may be missing.
 func TestUnconfirmedDatabaseAnswersNoQuery(t *testing.T) {
-	ctx, witness, callee := newPair(t)
+	ctx, witness, callee := startPair(t, handleCharge)
+	completeCall(t, witness, charge, 1)
+	witness.Stop()
+	backUpDatabase(t, callee)()
 	callee.Register = func(k *callkernel.Kernel) {
 		echoText.Handle(k, func(_ context.Context, _ *callkernel.Tx, text string) (string, error) { return text, nil })
 	}
-	callee.StartUnconfirmed()
+	callee.Start()
 	require.Equal(t, callkernel.ModeUnconfirmed, callee.GetStats().Mode)
 	shortCtx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
 	_, err := echoText.Run(shortCtx, callee.Kernel, "key", "text")
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
-	startNode(witness)
+	witness.Start()
 	response, err := echoText.Run(ctx, callee.Kernel, "key", "text")
 	require.NoError(t, err)
 	require.Equal(t, "text", response)

@@ -254,7 +254,7 @@ func TestPeerThatLostItsDatabaseCannotConfirmCopy(t *testing.T) {
 }
 
 func TestWaitErrorNamesMissingWitness(t *testing.T) {
-	ctx, caller, _ := newPair(t)
+	ctx, caller, _ := newUnprovedPair(t)
 	require.NoError(t, caller.Open())
 	var id callkernel.CallID
 	require.NoError(t, caller.Kernel.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {

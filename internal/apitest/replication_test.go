@@ -46,7 +46,7 @@ func newOpenService(t *testing.T, service callkernel.Service) *openService {
 func (s *openService) getConfig(index int) callkernel.Config {
 	config := s.configs[index]
 	return callkernel.Config{
-		Instance: config.Name, Path: filepath.Join(config.DataDirectory, config.Name+".db"), Directory: config.Directory, Insecure: true,
+		Instance: config.Name, Path: filepath.Join(config.DataDirectory, config.Name+".db"), Directory: config.Directory, Insecure: true, Development: true,
 		Logger: config.Logger, ShutdownGracePeriod: time.Millisecond,
 	}
 }

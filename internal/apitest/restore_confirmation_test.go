@@ -3,7 +3,6 @@ package apitest_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,39 +58,23 @@ func TestRestoreOfOnlyServiceFencesInstanceWithoutBackup(t *testing.T) {
 	require.NoError(t, os.RemoveAll(s.configs[0].DataDirectory))
 	restore()
 	s.startAllNodes()
-	for index := 1; index < 6; index++ {
-		instance := fmt.Sprint("payments.", index)
-		s.waitUntil(instance+" is fenced", func() bool {
-			for _, k := range s.nodes[0].ListKernels() {
-				require.True(t, k.IsUnconfirmed(), "%s serves an empty database", k.Instance().Name)
-			}
-			return slices.ContainsFunc(s.nodes[0].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
-				return replica.Instance == instance && strings.Contains(replica.Problem, "restored without a backup of this instance")
-			})
+	s.waitUntil("the node asks for the other backups", func() bool {
+		require.Empty(t, slices.DeleteFunc(s.nodes[0].ListKernels(), func(k *callkernel.Kernel) bool { return k.Instance().Name == "payments.0" }))
+		return strings.Contains(s.nodes[0].GetStats().Problem, "has a replica of payments.1, payments.2, payments.3, payments.4, payments.5.")
+	})
+	require.NoError(t, s.nodes[0].Shutdown(s.ctx))
+	require.NoError(t, os.WriteFile(s.getReplicaPath(0, "payments.1"), nil, 0o600))
+	s.startAllNodes()
+	s.waitUntil("payments.1 is fenced", func() bool {
+		return slices.ContainsFunc(s.nodes[0].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
+			return replica.Instance == "payments.1" && strings.Contains(replica.Problem, "restored without a backup of this instance")
 		})
-	}
+	})
 	s.waitUntil("payments.1 is recovered without rows", func() bool {
 		_, err := s.nodes[0].RecoverInstance(s.ctx, "payments.1", callkernel.RecoverOptions{Timeout: 100 * time.Millisecond})
 		return err == nil
 	})
 	s.waitUntil("payments.1 runs", func() bool { return s.findRunner("payments.1") == 0 })
-}
-
-func TestNewServiceKnowsEveryInstanceThatItConfirms(t *testing.T) {
-	ctx, payments := newCluster(t, "payments-1", "payments-2", "payments-3", "payments-4", "payments-5", "payments-6")
-	cluster := payments[0].Cluster
-	cluster.Start()
-	booking := cluster.AddNode("booking-1")
-	booking.Environment.AdjustLimits = func(limits *base.Limits) { limits.VerifyTimeout = kerneltest.Timeout }
-	require.NoError(t, booking.Open()) // Without Start, no handshake establishes a session.
-	require.NoError(t, booking.Kernel.WaitActive(ctx))
-	for _, node := range payments {
-		node.Stop()
-		node.Config.Path += ".empty"
-	}
-	for _, node := range payments {
-		requireFence(t, node)
-	}
 }
 
 func TestTwoBackupsDoNotConfirmEachOther(t *testing.T) {
@@ -212,7 +195,7 @@ func TestRetirementRefutesFenceOfPeerThatMissedIt(t *testing.T) {
 
 	latePeer.Start()
 	informedPeer.Start()
-	callee.StartUnconfirmed()
+	callee.Start()
 	for _, caller := range nodes[:2] {
 		completeCall(t, caller, charge, 2)
 	}
@@ -241,7 +224,11 @@ func TestResolveRefusesCallThatSuccessorOfRetiredPeerMayHaveRun(t *testing.T) {
 
 func TestListedInstancesDoNotStartEmptyBesideRestoredOne(t *testing.T) {
 	s := newNodeService(t, 5, callkernel.Service{})
+	for index := range s.configs {
+		s.configs[index].Development = false
+	}
 	s.startAllNodes()
+	kerneltest.InitService(s.ctx, t, s.nodes[0], s.configs[0].Directory)
 	s.waitForKernelCounts(3, 1, 1, 1, 1, 1)
 	getPath := func(index int) string {
 		return filepath.Join(s.configs[index].DataDirectory, s.configs[index].Name+".db")
@@ -256,11 +243,7 @@ func TestListedInstancesDoNotStartEmptyBesideRestoredOne(t *testing.T) {
 	restore()
 	s.startNode(0)
 	for index := 1; index < len(s.nodes); index++ {
-		node := s.startNode(index)
-		s.waitUntil("the node has the record of payments-0", func() bool {
-			problem := node.GetStats().Problem
-			return strings.Contains(problem, "replica of") && !strings.Contains(problem, "payments-0")
-		})
+		s.startNode(index)
 	}
 	for _, node := range s.nodes[1:] {
 		s.waitUntil("the node asks for a backup", func() bool {
@@ -272,38 +255,11 @@ func TestListedInstancesDoNotStartEmptyBesideRestoredOne(t *testing.T) {
 	require.NoError(t, s.nodes[1].ShutdownForRestart(cancelledCtx))
 	require.NoError(t, os.WriteFile(getPath(1), nil, 0o600))
 	s.startNode(1)
-	s.waitUntil("the empty file has created payments-1", func() bool { return s.findRunner("payments-1") >= 0 })
-}
-
-func TestEmptyInstancesOfOnlyServiceWaitForSiblingThatKnowsThem(t *testing.T) {
-	ctx, nodes := newCluster(t, "payments-0", "payments-1", "payments-2", "payments-3", "payments-4", "payments-5", "payments-6", "payments-7")
-	restored, emptied := nodes[0], nodes[1:]
-	restored.Cluster.Start()
-	require.Eventually(t, func() bool {
-		return len(slices.DeleteFunc(restored.GetStats().Peers, func(peer callkernel.PeerStats) bool { return peer.Incarnation == "" })) == len(emptied)
-	}, kerneltest.Timeout, 10*time.Millisecond)
-	for _, node := range nodes {
-		node.Stop()
-	}
-	for _, node := range emptied {
-		node.Config.Path += ".empty"
-		node.StartUnconfirmed()
-	}
-	for _, node := range emptied {
-		require.Eventually(t, func() bool {
-			waitCtx, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
-			defer cancel()
-			err := node.Kernel.WaitActive(waitCtx)
-			return err == nil || strings.Contains(err.Error(), "peer payments-0 must still confirm")
-		}, kerneltest.Timeout, 10*time.Millisecond)
-		require.Equal(t, callkernel.ModeUnconfirmed, node.GetStats().Mode)
-	}
-	restored.StartUnconfirmed()
-	for _, node := range emptied {
-		require.ErrorIs(t, node.Kernel.WaitActive(ctx), callkernel.ErrFenced)
-		_ = node.Kernel.Shutdown(ctx) // It repeats that error.
-		node.Kernel = nil
-	}
+	s.waitUntil("the empty file has created a fenced payments-1", func() bool {
+		return slices.ContainsFunc(s.nodes[1].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
+			return replica.Instance == "payments-1" && strings.Contains(replica.Problem, "callkernel recover payments-1")
+		})
+	})
 }
 
 func TestTwoCopiedDirectoriesContinueOpenCallOnlyAsDeclaredMoves(t *testing.T) {

@@ -47,7 +47,7 @@ func TestRestoredCallerThatAdvancedIsFencedOnReconnect(t *testing.T) {
 	completeCall(t, caller, charge, 101)
 	callee.Stop()
 	restore()
-	caller.StartForced()
+	caller.StartConfirmed()
 	var ids []callkernel.CallID
 	for request := range 30 {
 		ids = append(ids, kerneltest.Call(caller, charge, request))
@@ -62,11 +62,11 @@ func TestRestoredCallerThatAdvancedIsFencedOnReconnect(t *testing.T) {
 	require.Equal(t, []int{100, 101}, listEffects(t, callee, "charge"))
 }
 
-func TestNewDatabaseIsUnconfirmedUntilWitnessAnswers(t *testing.T) {
-	ctx, caller, callee := newPair(t)
-	caller.StartUnconfirmed()
+func TestUnprovedDatabaseIsUnconfirmedUntilItsPeerAnswers(t *testing.T) {
+	ctx, caller, callee := newUnprovedPair(t)
+	caller.Start()
 	require.Equal(t, callkernel.ModeUnconfirmed, caller.GetStats().Mode)
-	startNode(callee)
+	callee.Start()
 	require.NoError(t, caller.Kernel.WaitActive(ctx))
 	require.Equal(t, callkernel.ModeActive, caller.GetStats().Mode)
 }

@@ -41,7 +41,7 @@ func newStorageService(ctx context.Context, t *testing.T, setup func(context.Con
 	require.NoError(t, err)
 	for _, entry := range entries {
 		s.configs = append(s.configs, callkernel.NodeConfig{
-			Name: entry.Name, DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Setup: setup,
+			Name: entry.Name, DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Development: true, Setup: setup,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), ShutdownGracePeriod: time.Millisecond,
 		})
 	}

@@ -65,6 +65,7 @@ func TestNodeOfAnotherDeploymentGetsNoRows(t *testing.T) {
 			if isStagingFormed {
 				staging.formService(4, 5, 6)
 			} else {
+				staging.setDevelopment(false)
 				staging.publishNodes(4, 5, 6)
 				staging.startNodes(4, 5, 6)
 			}
@@ -72,7 +73,7 @@ func TestNodeOfAnotherDeploymentGetsNoRows(t *testing.T) {
 			staging.startNodes(3)
 			if !isStagingFormed {
 				staging.requireFor(3*time.Second, "staging holds nothing", func() bool { return staging.countReplicas(hasReplicaData) == 0 })
-				require.NoError(t, kerneltest.RequestInit(staging.ctx, staging.nodes[4]))
+				staging.initLedger(4)
 			}
 			production.waitUntil("production reports the foreign node", func() bool {
 				return strings.Contains(production.nodes[0].GetStats().Problem, "belong to another deployment")
@@ -100,6 +101,7 @@ func TestCallerRefusesAnotherDeploymentOfItsCallee(t *testing.T) {
 	shop, err := callkernel.OpenNode(production.ctx, config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, shop.Shutdown(production.ctx)) }()
+	kerneltest.InitService(production.ctx, t, shop, production.directory, staging.directory)
 	recordEntryFromShop := func(amount int) {
 		id, err := recordEntry.Submit(production.ctx, shop, fmt.Sprint(amount), amount, callkernel.WithRoutingKey(fmt.Sprint(amount)))
 		require.NoError(t, err)

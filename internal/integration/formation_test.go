@@ -2,7 +2,6 @@ package integration_test
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestNewNodesDoNotFormAServiceWhenTheOldLinesAreRemovedTooEarly(t *testing.T) {
@@ -29,7 +27,7 @@ func TestNewNodesDoNotFormAServiceWhenTheOldLinesAreRemovedTooEarly(t *testing.T
 	s.startNodes(3, 4, 5)
 	s.publishNodes(3, 4, 5)
 	s.requireFor(2*time.Second, "no instance is created", func() bool { return s.countReplicas(isAnyReplica) == 0 })
-	require.Contains(t, s.nodes[3].GetStats().Problem, "left the directory before this one had joined them: ledger-0, ledger-1, ledger-2")
+	require.Contains(t, s.nodes[3].GetStats().Problem, "Start its nodes with their disks")
 	s.publishNodes(makeIndexes(6)...)
 	s.startNodes(0, 1, 2)
 	s.recordEntries(2)
@@ -69,7 +67,7 @@ func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1, 2)
-	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[0]))
+	s.initLedger(0)
 	s.waitUntil("the node names the missing instances", func() bool {
 		for index, node := range s.nodes[:3] {
 			for _, replica := range node.GetStats().Replicas {
@@ -88,52 +86,6 @@ func TestInitAfterRestartWithPartialDNSCreatesNothing(t *testing.T) {
 	s.recordEntries(1)
 	s.recordEntries(2)
 	require.Zero(t, formations.count.Load(), "groups formed since the restart")
-}
-
-func TestServiceThatAPeerKnowsIsNotFormedAgain(t *testing.T) {
-	t.Parallel()
-	for name, settings := range map[string]callkernel.Service{"listed": listedLedger, "DNS": discoveredLedger} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newLedgerService(t, 3, settings)
-			s.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
-			s.formService(0, 1, 2)
-			config := s.configs[0]
-			config.Name, config.Service, config.ListenAddress, config.DataDirectory = "shop-1", "shop", "", t.TempDir()
-			config.Setup = func(context.Context, *callkernel.Kernel) error { return nil }
-			shop, err := callkernel.OpenNode(s.ctx, config)
-			require.NoError(t, err)
-			defer func() { require.NoError(t, shop.Shutdown(s.ctx)) }()
-			id, err := recordEntry.Submit(s.ctx, shop, "key", 100, callkernel.WithRoutingKey("100"))
-			require.NoError(t, err)
-			_, err = recordEntry.WaitAt(s.ctx, shop, id)
-			require.NoError(t, err)
-
-			// The peer restarts, so that only its database knows the service. The nodes start without their volumes.
-			s.abortNodes(0, 1, 2)
-			require.NoError(t, shop.Shutdown(s.ctx))
-			shop, err = callkernel.OpenNode(s.ctx, config)
-			require.NoError(t, err)
-			_, err = shop.GetKernel(s.ctx)
-			require.NoError(t, err)
-			mounted := slices.Clone(s.configs)
-			for index := range s.configs {
-				s.configs[index].DataDirectory = t.TempDir()
-			}
-			s.startNodes(0, 1, 2)
-			if settings.DNS != "" {
-				require.ErrorContains(t, kerneltest.RequestInit(s.ctx, s.nodes[1]), "has run before, as node shop-1 knows")
-			}
-			s.waitUntil("the node explains the refusal", func() bool {
-				require.Zero(t, s.countReplicas(hasReplicaData))
-				return strings.Contains(s.nodes[0].GetStats().Problem, "has run before, as node shop-1 knows")
-			})
-			s.abortNodes(0, 1, 2)
-			s.configs = mounted
-			s.startNodes(0, 1, 2)
-			s.recordEntries(1)
-		})
-	}
 }
 
 // All three holders of an instance return empty. Only the records of the other nodes show that it has existed.

@@ -91,7 +91,7 @@ func TestSubmitComparesValuesUnderIdempotencyKey(t *testing.T) {
 	var nodes []*callkernel.Node
 	for _, entry := range entries {
 		node, err := callkernel.OpenNode(ctx, callkernel.NodeConfig{
-			Name: entry.Name, DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Logger: slog.New(slog.DiscardHandler),
+			Name: entry.Name, DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Development: true, Logger: slog.New(slog.DiscardHandler),
 			Setup: func(context.Context, *callkernel.Kernel) error { return nil },
 		})
 		require.NoError(t, err)

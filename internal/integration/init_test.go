@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -39,7 +38,7 @@ func runOnLayouts(t *testing.T, test func(t *testing.T, s *ledgerService, all []
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newLedgerService(t, layout.nodeCount, layout.settings)
-			s.ctx = base.WithEnvironment(s.ctx, base.Environment{RequiresInit: true})
+			s.setDevelopment(false)
 			s.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
 			s.publishNodes(makeIndexes(layout.nodeCount)...)
 			test(t, s, makeIndexes(layout.nodeCount))
@@ -52,15 +51,6 @@ func (s *ledgerService) countInstances() int {
 		return s.settings.Instances
 	}
 	return len(s.nodes)
-}
-
-// initLedger runs InitService on the node at index, and applies the lock.
-func (s *ledgerService) initLedger(index int) (lock []byte) {
-	s.t.Helper()
-	lock, err := s.nodes[index].InitService(s.ctx, callkernel.InitOptions{})
-	require.NoError(s.t, err)
-	require.NoError(s.t, s.directory.SetLock(lock))
-	return lock
 }
 
 func (s *ledgerService) waitForKernels() {
@@ -92,15 +82,6 @@ func (s *ledgerService) copyDirectory(locks ...[]byte) *callkernel.Directory {
 	return copied
 }
 
-func (s *ledgerService) restartEmpty(indexes ...int) {
-	s.t.Helper()
-	s.abortNodes(indexes...)
-	for _, index := range indexes {
-		s.deleteDisk(index)
-	}
-	s.startNodes(indexes...)
-}
-
 // startShop starts the single copy "shop-1" with a directory of its own that has locks, and gives both services the lock of the shop.
 func (s *ledgerService) startShop(locks ...[]byte) (*callkernel.Node, *callkernel.Directory) {
 	s.t.Helper()
@@ -110,10 +91,7 @@ func (s *ledgerService) startShop(locks ...[]byte) (*callkernel.Node, *callkerne
 	shop, err := callkernel.OpenNode(s.ctx, config)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { assert.NoError(s.t, shop.Shutdown(context.Background())) })
-	lock, err := shop.InitService(s.ctx, callkernel.InitOptions{})
-	require.NoError(s.t, err)
-	require.NoError(s.t, config.Directory.SetLock(lock))
-	require.NoError(s.t, s.directory.SetLock(lock))
+	kerneltest.InitService(s.ctx, s.t, shop, config.Directory, s.directory)
 	return shop, config.Directory
 }
 
@@ -200,7 +178,7 @@ func TestServiceWithLockNeverStartsEmpty(t *testing.T) {
 		_, err := s.nodes[0].InitService(s.ctx, callkernel.InitOptions{Replace: getLockID(t, lock)})
 		require.ErrorContains(t, err, "is not replaced, because these nodes hold replicas")
 
-		s.restartEmpty(all...)
+		s.replaceDisks(all...)
 		require.Equal(t, string(lock), string(s.initLedger(0)), "a repeated init only reports the lock")
 		s.requireFor(2*time.Second, "no group is created", func() bool { return s.countReplicas(hasReplicaData) == 0 })
 		require.ErrorIs(t, s.nodes[0].CheckReady(), callkernel.ErrNotReady)
@@ -339,7 +317,7 @@ func TestInitRefusesAServiceThatAPeerStores(t *testing.T) {
 		require.NoError(t, s.submitFromShop(shop, "key")(kerneltest.Timeout))
 
 		s.useNewDirectory(shopDirectory.GetLock("shop"))
-		s.restartEmpty(all...)
+		s.replaceDisks(all...)
 		_, err := s.nodes[0].InitService(s.ctx, callkernel.InitOptions{})
 		require.ErrorIs(t, err, callkernel.ErrWrongDatabase)
 		require.ErrorContains(t, err, "node shop-1 knows service ledger by id "+getLockID(t, lock))
@@ -357,7 +335,7 @@ func TestInitRefusesAServiceThatAPeerStores(t *testing.T) {
 func TestInitAddsAListedInstance(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 4, callkernel.Service{})
-	s.ctx = base.WithEnvironment(s.ctx, base.Environment{RequiresInit: true})
+	s.setDevelopment(false)
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1, 2)
 	first := s.initLedger(0)
@@ -372,7 +350,7 @@ func TestInitAddsAListedInstance(t *testing.T) {
 func TestRepeatedInitReplacesAFormationThatLostAFounder(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 4, discoveredLedger)
-	s.ctx = base.WithEnvironment(s.ctx, base.Environment{RequiresInit: true})
+	s.setDevelopment(false)
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1)
 	s.startNodeWithFullDisk(2)
@@ -397,30 +375,25 @@ func TestRepeatedInitReplacesAFormationThatLostAFounder(t *testing.T) {
 
 func TestDevelopmentNeedsNoInitAndRefusesDrawnIDs(t *testing.T) {
 	runOnLayouts(t, func(t *testing.T, s *ledgerService, all []int) {
-		setDevelopment := func(isDevelopment bool) {
-			for index := range s.configs {
-				s.configs[index].Development = isDevelopment
-			}
-		}
-		setDevelopment(true)
+		s.setDevelopment(true)
 		s.startNodes(all...)
 		s.waitForKernels()
 		lock, err := s.nodes[0].InitService(s.ctx, callkernel.InitOptions{})
 		require.NoError(t, err)
 		require.Nil(t, lock)
 
-		setDevelopment(false)
+		s.setDevelopment(false)
 		shop, _ := s.startShop()
 		require.ErrorIs(t, s.submitFromShop(shop, "key")(time.Second), context.DeadlineExceeded)
 		s.abortNodes(all...)
 		_, err = callkernel.OpenNode(s.ctx, s.configs[0])
 		require.ErrorContains(t, err, "was created with Development")
 
-		s.restartEmpty(all...)
+		s.replaceDisks(all...)
 		s.initLedger(0)
 		s.waitForKernels()
 		s.abortNodes(all...)
-		setDevelopment(true)
+		s.setDevelopment(true)
 		_, err = callkernel.OpenNode(s.ctx, s.configs[0])
 		require.ErrorContains(t, err, "Development must not be set")
 	})

@@ -152,7 +152,7 @@ func openLimitsNode(b *testing.B) *callkernel.Node {
 	directory, err := callkernel.NewDirectoryWithServices([]callkernel.Service{{Name: "booking", Instances: 1, Replicas: 1}}, entry)
 	require.NoError(b, err)
 	node, err := callkernel.OpenNode(b.Context(), callkernel.NodeConfig{
-		Name: entry.Name, DataDirectory: b.TempDir(), Directory: directory, Insecure: true, Logger: slog.New(slog.DiscardHandler),
+		Name: entry.Name, DataDirectory: b.TempDir(), Directory: directory, Insecure: true, Development: true, Logger: slog.New(slog.DiscardHandler),
 		Setup: func(_ context.Context, k *callkernel.Kernel) error {
 			loadManifest.Handle(k, func(_ context.Context, _ *callkernel.Run, request limitsManifest) (callkernel.CommitFunc[int], error) {
 				time.Sleep(handlerDuration)

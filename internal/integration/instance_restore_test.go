@@ -11,14 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestDiskImageFromBeforeReplicationNeverLeadsAlone(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 3, callkernel.Service{Instances: 1, Keyed: true, Replicas: 1})
-	s.publishNodes(0)
-	s.startNodes(0)
+	s.formService(0)
 	s.recordEntries(1)
 	s.abortNodes(0)
 	image := t.TempDir()
@@ -30,6 +28,9 @@ func TestDiskImageFromBeforeReplicationNeverLeadsAlone(t *testing.T) {
 	s.abortNodes(0, 1, 2)
 	s.deleteDisk(0)
 	require.NoError(t, os.CopyFS(s.configs[0].DataDirectory, os.DirFS(image)))
+	identityPaths, err := filepath.Glob(s.configs[0].DataDirectory + "/*.replicas/identity-*")
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(identityPaths[0])) // A disk image keeps the identity of its files.
 	s.startNodes(0)
 	s.requireFor(4*time.Second, "the image does not lead", func() bool {
 		return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return replica.Leader != "" }) == 0
@@ -51,7 +52,7 @@ func TestLostInstanceIsRestoredOnOneNodeWhileTheOthersRun(t *testing.T) {
 		s.deleteDisk(index)
 	}
 	s.startNodes(holders...)
-	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[holders[0]]))
+	s.initLedger(holders[0])
 	s.waitUntil("the node asks for a restore", func() bool {
 		require.Zero(t, s.countReplicas(isLost))
 		return strings.Contains(s.nodes[holders[0]].GetStats().Problem, "has a replica of ledger.0")

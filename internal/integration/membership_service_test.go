@@ -59,7 +59,8 @@ func makeIndexes(count int) (indexes []int) {
 	return indexes
 }
 
-// newLedgerService returns stopped, unpublished nodes. With any settings.DNS, they are found through a DNS server of the test.
+// newLedgerService returns stopped, unpublished nodes, which set Development until formService. With any settings.DNS,
+// they are found through a DNS server of the test.
 func newLedgerService(t *testing.T, nodeCount int, settings callkernel.Service) *ledgerService {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has several loopback addresses by default")
@@ -71,6 +72,7 @@ func newLedgerService(t *testing.T, nodeCount int, settings callkernel.Service) 
 func newLedgerServiceOnPort(t *testing.T, nodeCount int, settings callkernel.Service, port string) *ledgerService {
 	ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
 	t.Cleanup(cancel)
+	ctx = base.WithEnvironment(ctx, base.Environment{RequiresInit: true})
 	s := &ledgerService{t: t, ctx: ctx, settings: settings, port: port, directory: new(callkernel.Directory), nodes: make([]*callkernel.Node, nodeCount)}
 	server, err := dnsserver.Start(func(string) []netip.Addr {
 		s.mutex.Lock()
@@ -88,7 +90,7 @@ func newLedgerServiceOnPort(t *testing.T, nodeCount int, settings callkernel.Ser
 			Name: fmt.Sprint("ledger-", index), Service: "ledger", DataDirectory: t.TempDir(), Directory: s.directory, Insecure: true,
 			ListenAddress: net.JoinHostPort(getLedgerHost(index).String(), port), Resolver: dnsserver.NewResolver(server.GetAddress()),
 			Setup: setUpLedger, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
-			ShutdownGracePeriod: time.Millisecond,
+			ShutdownGracePeriod: time.Millisecond, Development: true,
 		})
 	}
 	t.Cleanup(func() { s.abortNodes(makeIndexes(nodeCount)...) })
@@ -143,7 +145,7 @@ func (s *ledgerService) startNodes(indexes ...int) {
 func (s *ledgerService) startNodeWithFullDisk(index int) (restoreWrites func()) {
 	s.t.Helper()
 	var hasSpace atomic.Bool
-	ctx := base.WithEnvironment(s.ctx, base.Environment{FileHooks: base.FileHooks{BeforeWrite: func(path string, _ int64, _ int) error {
+	ctx := base.WithEnvironment(s.ctx, base.Environment{RequiresInit: true, FileHooks: base.FileHooks{BeforeWrite: func(path string, _ int64, _ int) error {
 		if strings.HasPrefix(filepath.Base(path), "ledger.") && !hasSpace.Load() {
 			return syscall.ENOSPC
 		}
@@ -158,14 +160,27 @@ func (s *ledgerService) startNodeWithFullDisk(index int) (restoreWrites func()) 
 // formService performs the documented first start on indexes.
 func (s *ledgerService) formService(indexes ...int) {
 	s.t.Helper()
+	s.setDevelopment(false)
 	s.publishNodes(indexes...)
 	s.startNodes(indexes...)
-	if len(s.otherEntries) > 0 { // Those have not started yet.
-		require.NoError(s.t, s.nodes[indexes[0]].ForceInitService(s.ctx))
-	} else if s.settings.DNS != "" {
-		require.NoError(s.t, kerneltest.RequestInit(s.ctx, s.nodes[indexes[0]]))
-	}
+	s.initLedger(indexes[0])
 	s.waitForCopies(min(len(indexes), 3))
+}
+
+func (s *ledgerService) setDevelopment(isDevelopment bool) {
+	for index := range s.configs {
+		s.configs[index].Development = isDevelopment
+	}
+}
+
+// initLedger runs InitService on the node at index, and applies the lock.
+func (s *ledgerService) initLedger(index int) (lock []byte) {
+	s.t.Helper()
+	directories := []*callkernel.Directory{s.directory}
+	for _, config := range s.configs {
+		directories = append(directories, config.Directory)
+	}
+	return kerneltest.InitService(s.ctx, s.t, s.nodes[index], directories...)
 }
 
 // shutDownNodes calls Shutdown concurrently, and returns the results in the order of indexes.

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,9 +25,10 @@ func TestNodesWithTwoAddressesFormAndScale(t *testing.T) {
 		t.Cleanup(func() { _ = listener.Close() })
 		proxies.Go(func() { forwardConnections(s.ctx, &proxies, listener, config.ListenAddress) })
 	}
+	s.setDevelopment(false)
 	s.publishNodes(0, 1, 2, 100, 101, 102)
 	s.startNodes(0, 1, 2)
-	require.NoError(t, kerneltest.RequestInit(s.ctx, s.nodes[0]))
+	s.initLedger(0)
 	s.recordEntries(1)
 	s.publishNodes(0, 1, 2, 3, 100, 101, 102, 103)
 	s.startNodes(3)

@@ -109,6 +109,8 @@ func TestOldNodesOutlastTheirStaleDNSAnswer(t *testing.T) {
 	fresh := newLedgerServiceOnPort(t, 6, discoveredLedger, s.port)
 	s.formService(0, 1, 2)
 	s.recordEntries(1)
+	fresh.setDevelopment(false)
+	require.NoError(t, fresh.directory.SetLock(s.directory.GetLock("ledger")))
 	fresh.publishNodes(makeIndexes(6)...)
 	fresh.startNodes(3, 4, 5)
 	fresh.waitUntil("the new nodes have reached the old ones", func() bool {

@@ -116,7 +116,7 @@ func TestBackupReplacesEmptyDatabaseOfRestartedNodes(t *testing.T) {
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1, 2)
 	shop, err := callkernel.Open(s.ctx, callkernel.Config{
-		Instance: "shop-1", Path: filepath.Join(t.TempDir(), "shop-1.db"), Directory: s.directory, Insecure: true, Logger: s.configs[0].Logger,
+		Instance: "shop-1", Path: filepath.Join(t.TempDir(), "shop-1.db"), Directory: s.directory, Insecure: true, Development: true, Logger: s.configs[0].Logger,
 	})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, shop.Shutdown(s.ctx)) }()
@@ -173,9 +173,11 @@ func TestForceRestoresBackupWhileMemberIsSilent(t *testing.T) {
 func TestBackupThatRunningInstanceDisplacesIsKeptAndReported(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 3, callkernel.Service{Instances: 1})
-	s.formService(0, 1, 2)
+	s.publishNodes(0, 1, 2)
+	s.startNodes(0, 1, 2)
+	s.waitForCopies(3)
 	backup := s.backUpRow("ledger.0")
-	s.replaceDisks(0, 1, 2)
+	s.replaceDisks(0, 1, 2) // Development creates the service again.
 	s.waitForCopies(3)
 	s.restoreFile(0, "ledger.0", backup)
 	s.waitUntil("the node reports the backup, and has a new replica", func() bool {

@@ -34,7 +34,7 @@ func openKeyedStockNode(t *testing.T) *callkernel.Node {
 		callkernel.Instance{Name: "stock-1", Service: "stock", Address: kerneltest.ReserveAddress(t)})
 	require.NoError(t, err)
 	node, err := callkernel.OpenNode(t.Context(), callkernel.NodeConfig{
-		Name: "stock-1", DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Logger: slog.New(slog.DiscardHandler),
+		Name: "stock-1", DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Development: true, Logger: slog.New(slog.DiscardHandler),
 		Setup: func(_ context.Context, k *callkernel.Kernel) error {
 			insertStock.HandleTx(k, handleInsertStock)
 			return nil

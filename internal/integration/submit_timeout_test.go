@@ -22,7 +22,7 @@ func TestTimeoutOfSubmitCountsWaitForInstance(t *testing.T) {
 	require.NoError(t, err)
 	mayStart := make(chan struct{})
 	node, err := callkernel.OpenNode(t.Context(), callkernel.NodeConfig{
-		Name: "stock-1", DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Logger: slog.New(slog.DiscardHandler),
+		Name: "stock-1", DataDirectory: t.TempDir(), Directory: directory, Insecure: true, Development: true, Logger: slog.New(slog.DiscardHandler),
 		Setup: func(_ context.Context, k *callkernel.Kernel) error {
 			<-mayStart
 			insertStock.HandleTx(k, handleInsertStock)

@@ -4,10 +4,7 @@ package kerneltest
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -62,6 +59,7 @@ func (c *Cluster) AddNode(name string) *Node {
 		Path:                filepath.Join(c.tb.TempDir(), name+".db"),
 		Directory:           c.Directory,
 		Insecure:            true,
+		Development:         true,
 		Logger:              slog.New(slog.NewTextHandler(c.tb.Output(), nil)),
 		ShutdownGracePeriod: time.Millisecond,
 	}}
@@ -74,7 +72,7 @@ func (c *Cluster) AddNode(name string) *Node {
 func (c *Cluster) Start() {
 	c.tb.Helper()
 	for _, node := range c.Nodes {
-		node.StartUnconfirmed()
+		node.Start()
 	}
 	for _, node := range c.Nodes {
 		require.NoError(c.tb, node.Kernel.WaitActive(c.Context))
@@ -103,32 +101,21 @@ func (n *Node) Open() error {
 	return err
 }
 
-// Start is StartUnconfirmed, except that it declares the node's first start as such, so that its peers can start later.
+// Start opens the kernel, calls Register and starts the kernel.
 func (n *Node) Start() {
-	n.Cluster.tb.Helper()
-	_, err := os.Stat(n.Config.Path)
-	if n.Kernel == nil && errors.Is(err, fs.ErrNotExist) {
-		n.StartForced()
-	} else {
-		n.StartUnconfirmed()
-	}
-}
-
-// StartForced is StartUnconfirmed, except that the database does not wait for silent peers.
-func (n *Node) StartForced() {
-	n.Cluster.tb.Helper()
-	n.StartUnconfirmed()
-	require.NoError(n.Cluster.tb, n.Kernel.ForceInitService(n.Cluster.Context))
-}
-
-// StartUnconfirmed opens the kernel, calls Register and starts the kernel. A new database then waits for its peers.
-func (n *Node) StartUnconfirmed() {
 	n.Cluster.tb.Helper()
 	require.NoError(n.Cluster.tb, n.Open())
 	if n.Register != nil {
 		n.Register(n.Kernel)
 	}
 	require.NoError(n.Cluster.tb, n.Kernel.Start(n.Cluster.Context))
+}
+
+// StartConfirmed is Start for a single copy that is not to wait for silent peers.
+func (n *Node) StartConfirmed() {
+	n.Cluster.tb.Helper()
+	n.Start()
+	require.NoError(n.Cluster.tb, n.Kernel.ConfirmInstance(n.Cluster.Context, n.Config.Instance))
 }
 
 // Stop shuts the kernel down. It fails the test if the kernel had stopped because of a failure, so

@@ -9,14 +9,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-func TestEmptyDatabaseServesNoClientWhilePeerIsSilent(t *testing.T) {
+// newUnprovedPair returns stopped nodes that know each other. The disk of unproved has been restored without the loss of a call.
+func newUnprovedPair(t *testing.T) (_ context.Context, unproved, peer *kerneltest.Node) {
+	ctx, unproved, peer := startPair(t, handleCharge)
+	completeCall(t, unproved, charge, 1)
+	peer.Stop()
+	backUpDatabase(t, unproved)()
+	return ctx, unproved, peer
+}
+
+func TestRolledBackDatabaseServesNoClientWhilePeerIsSilent(t *testing.T) {
 	ctx, caller, callee := startPair(t, handleCharge)
 	id := completeCall(t, caller, charge, 1)
-	caller.Stop()
+	restore := backUpDatabase(t, caller)
+	completeCall(t, caller, charge, 2)
 	callee.Stop()
-	caller.Config.Path += ".empty"
+	restore()
 	caller.Start()
 	k := caller.Kernel
 	insertRow := func(ctx context.Context, tx *callkernel.Tx) error { return insertEffect(ctx, tx, "update", 1) }
@@ -38,13 +49,13 @@ func TestEmptyDatabaseServesNoClientWhilePeerIsSilent(t *testing.T) {
 	callee.Start()
 	err := k.Update(ctx, insertRow)
 	require.ErrorIs(t, err, callkernel.ErrFenced)
-	require.ErrorContains(t, err, "Start the instance with its disks, or restore a backup")
+	require.ErrorContains(t, err, "has lost commits")
 	require.ErrorIs(t, k.Shutdown(ctx), callkernel.ErrFenced)
 	caller.Kernel = nil
 }
 
-func TestEmptyDatabaseAcceptsOnlySchemaChangesBeforeStart(t *testing.T) {
-	ctx, caller, callee := newPair(t)
+func TestUnconfirmedDatabaseAcceptsOnlySchemaChangesBeforeStart(t *testing.T) {
+	ctx, caller, callee := newUnprovedPair(t)
 	require.NoError(t, caller.Open())
 	k := caller.Kernel
 	caller.Exec(effectsSchema)
