@@ -8,8 +8,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-// lockPollInterval is how often a directory reads its lock files while a node uses it.
-const lockPollInterval = 250 * time.Millisecond
+// A directory that a node uses reads its lock files at these intervals, of which the second applies while a service has no lock.
+const lockPollInterval, missingLockPollInterval = time.Second, 250 * time.Millisecond
 
 // SetLock applies the lock of one service, which [Node.InitService] or "callkernel init" has returned, to every node that uses d.
 // A directory from [LoadDirectory] also writes it to the service's lock file. Any other one keeps it only in memory, so store it
@@ -51,21 +51,24 @@ func (d *Directory) attachLocks(snapshot *directory.Snapshot) *directory.Snapsho
 
 // pollLocks applies each change of the lock files until ctx ends. It holds no mutex while it reads, since their disk can stall.
 func (d *Directory) pollLocks(ctx context.Context) {
-	ticker := time.NewTicker(lockPollInterval)
-	defer ticker.Stop()
+	previous := d.getSnapshot()
 	for {
-		previous := d.getSnapshot()
-		if next := d.attachLocks(previous); !next.GetLocks().Equals(previous.GetLocks()) {
-			d.mutex.Lock()
-			if d.getSnapshot() == previous { // Otherwise a later read has been applied.
-				d.publishSnapshot(next)
-			}
-			d.mutex.Unlock()
+		interval := lockPollInterval
+		if !previous.HasAllLocks() {
+			interval = missingLockPollInterval
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(interval):
+		}
+		previous = d.getSnapshot()
+		if locks := previous.LoadLocks(d.path); !locks.Equals(previous.GetLocks()) {
+			d.mutex.Lock()
+			if d.getSnapshot() == previous { // Otherwise a later read has been applied.
+				d.publishSnapshot(previous.WithLocks(locks))
+			}
+			d.mutex.Unlock()
 		}
 	}
 }

@@ -87,7 +87,9 @@ func TestApplicationCodeThatTheKernelHasTooReachesClient(t *testing.T) {
 		return nil
 	}, routes...)
 	statusCodes := map[string]int{"invalid_argument": http.StatusBadRequest, "payload_too_large": http.StatusRequestEntityTooLarge}
-	for _, code := range []string{"not_ready", "draining", "corrupt", "moved", "stopped", "expired", "wrong_shard", "malformed_frame", "idempotency_conflict"} {
+	for _, code := range []string{
+		"not_ready", "draining", "corrupt", "moved", "stopped", "expired", "wrong_shard", "malformed_frame", "idempotency_conflict",
+	} {
 		statusCodes[code] = http.StatusUnprocessableEntity
 	}
 	for code, statusCode := range statusCodes {

@@ -60,18 +60,27 @@ func ParseLock(name string, content []byte) (*Lock, error) {
 
 // LoadLock reads the lock of service beside the directory file. It returns nil and no error if that file does not exist.
 func LoadLock(directoryPath, service string) (*Lock, error) {
+	state := loadLockState(directoryPath, service, LockState{})
+	return state.Lock, state.Err
+}
+
+// loadLockState returns previous if the file has not changed since.
+func loadLockState(directoryPath, service string, previous LockState) LockState {
 	path := GetLockPath(directoryPath, service)
 	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil //nolint:nilnil // A service has no lock until its init.
-	} else if err != nil {
-		return nil, base.Errorf(base.CodeInvalidArgument, "%w", err)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return LockState{}
+	case err != nil:
+		return LockState{Err: base.Errorf(base.CodeInvalidArgument, "%w", err)}
+	case len(content) > 0 && string(content) == previous.content:
+		return previous
 	}
 	lock, err := ParseLock(path, content)
 	if err == nil && lock.Service != service {
-		return nil, base.Errorf(base.CodeInvalidArgument, "%s is the lock of service %q, not of %q", path, lock.Service, service)
+		lock, err = nil, base.Errorf(base.CodeInvalidArgument, "%s is the lock of service %q, not of %q", path, lock.Service, service)
 	}
-	return lock, err
+	return LockState{Lock: lock, Err: err, content: string(content)}
 }
 
 // SaveLock replaces the file of lock beside the directory file atomically.

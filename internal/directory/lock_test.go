@@ -119,6 +119,7 @@ func TestInvalidLockFileAffectsOnlyItsService(t *testing.T) {
 	require.NoError(t, directory.SaveLock(path, lock))
 	require.NoError(t, os.WriteFile(path+".payments.lock", lock.Marshal(), 0o600))
 	locks := snapshot.LoadLocks(path)
-	assert.Equal(t, directory.LockState{Lock: lock}, locks["trucks"])
+	assert.Equal(t, lock, locks["trucks"].Lock)
+	assert.Same(t, locks["trucks"].Lock, snapshot.WithLocks(locks).LoadLocks(path)["trucks"].Lock, "an unchanged file is not parsed again")
 	assert.ErrorContains(t, locks["payments"].Err, `is the lock of service "trucks", not of "payments"`)
 }

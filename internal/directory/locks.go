@@ -11,10 +11,12 @@ type LockState struct {
 	Lock *Lock
 	// Err says why the latest version of the lock is not in effect.
 	Err error
+	// content is that of the file from which LoadLocks has parsed the other fields.
+	content string
 }
 
 func (s LockState) equals(other LockState) bool {
-	return s.Lock.Equals(other.Lock) && (s.Err == nil) == (other.Err == nil) && (s.Err == nil || s.Err.Error() == other.Err.Error())
+	return s.content == other.content && s.Lock.Equals(other.Lock) && (s.Err == nil) == (other.Err == nil) && (s.Err == nil || s.Err.Error() == other.Err.Error())
 }
 
 // Locks holds a LockState for each service name.
@@ -23,15 +25,21 @@ type Locks map[string]LockState
 // Equals reports whether both have the same locks and error messages.
 func (l Locks) Equals(other Locks) bool { return maps.EqualFunc(l, other, LockState.equals) }
 
-// LoadLocks reads the lock file of each service of s. The error of a file affects only its service.
+// LoadLocks reads the lock file of each service of s. The error of a file affects only its service. It parses only the files that
+// have changed since the locks of s were loaded.
 func (s *Snapshot) LoadLocks(directoryPath string) Locks {
 	locks := Locks{}
 	for service := range s.services {
-		if lock, err := LoadLock(directoryPath, service); lock != nil || err != nil {
-			locks[service] = LockState{lock, err}
+		if state := loadLockState(directoryPath, service, s.locks[service]); state.Lock != nil || state.Err != nil {
+			locks[service] = state
 		}
 	}
 	return locks
+}
+
+// HasAllLocks reports whether each service has a lock.
+func (s *Snapshot) HasAllLocks() bool {
+	return !slices.ContainsFunc(s.ListAllServices(), func(service string) bool { return s.GetLock(service) == nil })
 }
 
 // WithLocks returns the directory of s with locks, which must not change afterwards, instead of its earlier ones. A lock decides the
