@@ -10,7 +10,7 @@ import (
 // or GC.
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
-	redriveMutations, lostWriteMutations, rolloutMutations,
+	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -35,6 +35,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(redriveMutations, m) {
 		return "redrive"
+	}
+	if slices.Contains(holdMutations, m) {
+		return "holds"
 	}
 	if slices.Contains(lostWriteMutations, m) {
 		return "lost-writes"
