@@ -113,8 +113,8 @@ func WithStartTime(start time.Time) CallOption {
 
 // WithDeadline cancels the call at deadline. As with any cancel, the callee decides: the call ends
 // cancelled with [ErrDeadlineExceeded] unless it has finished first. The callee gets the time that is
-// left, so it also stops the call while the caller is down. After a restart or failover of either side, a
-// wall clock that is ahead can cancel the call early.
+// left, so it also stops the call while the caller is down. That time passes on a monotonic clock, which a failover
+// continues. A future deadline that is not after the start of a delayed call is refused with [ErrInvalidArgument].
 func WithDeadline(deadline time.Time) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Deadline = protocol.NewAbsoluteTime(deadline)
@@ -122,7 +122,8 @@ func WithDeadline(deadline time.Time) CallOption {
 	}}
 }
 
-// WithTimeout is [WithDeadline] at timeout from now.
+// WithTimeout is [WithDeadline] at timeout from now, or from the end of a [WithDelay] or [WithStartTime]. The timeout of a
+// tick starts when it leaves the queue of [QueueOverlap].
 func WithTimeout(timeout time.Duration) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Deadline = protocol.NewRelativeTime(timeout)

@@ -71,7 +71,7 @@ type Config struct {
 	//
 	// It also bounds a wait that blocks an ordering key; see [WithOrderingKey].
 	RejectionTimeout time.Duration
-	// ShutdownGracePeriod is how long [Kernel.Shutdown] lets long handlers continue before it
+	// ShutdownGracePeriod is how long [Kernel.Shutdown], or a planned move to another node, lets long handlers continue before it
 	// cancels their contexts. Default: 1 second.
 	ShutdownGracePeriod time.Duration
 	// CacheBytes is the size of the writer's page cache. Default: 16 MiB.

@@ -80,8 +80,8 @@ func (m *Method[Req, Resp]) OnCompensate(k *Kernel, hook func(ctx context.Contex
 }
 
 // OnAbort registers, at the callee, a hook that undoes the outside work of a long handler. It runs
-// for each started run that ends cancelled or failed, once its attempts in this process have returned. An attempt
-// of a deposed leader can still be running on another node, so void [Run.IdempotencyKey] in the outside system.
+// for each started run that ends cancelled or failed, once its attempts have returned. It waits for those of a deposed
+// leader for only a minute, so void [Run.IdempotencyKey] in the outside system.
 // Like a long handler it works outside any transaction, at least once, and
 // returns a transaction function, or nil, that commits exactly once. Errors are retried without
 // limit. The calls that it makes are compensations, like those of [Method.OnCompensate]. A re-drive

@@ -19,6 +19,16 @@ type Method[Req, Resp any] struct {
 	err error
 }
 
+// AnyMethod is a [*Method] with any request and response types.
+type AnyMethod interface{ getName() base.MethodName }
+
+func (m *Method[Req, Resp]) getName() base.MethodName {
+	if m == nil {
+		return base.MethodName{}
+	}
+	return m.name
+}
+
 // NewMethod declares the method name of service. Both names are stored with each call, so they
 // must stay the same across releases.
 func NewMethod[Req, Resp any](service, name string, options ...MethodOption) *Method[Req, Resp] {

@@ -12,6 +12,7 @@ import (
 // Submit commits a call, without other work, on the instance of node's service that owns idempotencyKey, wherever that runs.
 // It waits through a failover until ctx ends. A request that is submitted again with the same key, at any node, returns the id
 // of the first call; see [WithIdempotencyKey]. After an error of ctx, or [ErrCommitUnknown], submit it again.
+// A method that has a [Method.OnResult] hook must be in NodeConfig.ResultHooks.
 //
 // The key is hashed like a routing key, so the node's service must set [Service.Instances] or assign its shards. With Instances,
 // a key keeps its owner for good. After a shard has moved between listed instances, Submit also waits for its former owner, until

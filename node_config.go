@@ -42,6 +42,10 @@ type NodeConfig struct {
 	// node gets the instance, and this one tries again after a backoff. The same happens if Setup commits nothing for 10
 	// seconds outside [Kernel.Migrate] while another node can run the instance. That timeout doubles with each attempt.
 	Setup func(ctx context.Context, k *Kernel) error
+	// ResultHooks lists each method that the service passes to [Method.Submit], also over HTTP, and for which Setup registers
+	// [Method.OnResult]. A node can submit before it has run Setup, and the call then waits for the hook even if a release
+	// without it runs the instance. Submit refuses such a method that is missing here with [ErrInvalidArgument].
+	ResultHooks []AnyMethod
 
 	// The remaining fields are those of [Config]. The limits apply to each instance.
 	Resolver                *net.Resolver
@@ -83,6 +87,11 @@ func (c NodeConfig) validate() error {
 	case c.SchemaVersion < 0:
 		return base.Errorf(CodeInvalidArgument, "NodeConfig.SchemaVersion is negative: %d", c.SchemaVersion)
 	}
+	for index, method := range c.ResultHooks {
+		if method == nil || method.getName() == (base.MethodName{}) {
+			return base.Errorf(CodeInvalidArgument, "NodeConfig.ResultHooks[%d] is not a result of NewMethod", index)
+		}
+	}
 	return cmp.Or(base.ValidateName("node", c.Name), directory.ValidateZone(c.Zone), database.ValidatePath(c.DataDirectory))
 }
 
@@ -96,6 +105,9 @@ func (c NodeConfig) buildNodeOptions(ctx context.Context) (node.Options, error) 
 		return options, err
 	}
 	options.Path, options.Host, options.SchemaVersion = filepath.Join(c.DataDirectory, c.Name+".db"), c.Host, c.SchemaVersion
+	for _, method := range c.ResultHooks {
+		options.ResultHooks = append(options.ResultHooks, method.getName())
+	}
 	snapshot := c.Directory.getSnapshot()
 	listed, isListed := snapshot.GetNode(c.Name)
 	service, _ := snapshot.GetService(c.Service)

@@ -31,13 +31,14 @@ type Service struct {
 type release struct {
 	schemaVersion int
 	setUp         KernelFunc
+	resultHooks   []callkernel.AnyMethod
 }
 
 // AddService adds nodeCount listed nodes, named "NAME-1", "NAME-2" and so on, before [Simulation.Start]. settings needs Name
 // and Instances, and takes no DNS name. The seeded faults move the instances between the nodes.
 //
-// setUp, unless nil, is NodeConfig.Setup: it runs whenever a node takes an instance over.
-func (s *Simulation) AddService(settings callkernel.Service, nodeCount int, setUp KernelFunc) *Service {
+// setUp, unless nil, is NodeConfig.Setup: it runs whenever a node takes an instance over. resultHooks is NodeConfig.ResultHooks.
+func (s *Simulation) AddService(settings callkernel.Service, nodeCount int, setUp KernelFunc, resultHooks ...callkernel.AnyMethod) *Service {
 	s.t.Helper()
 	switch {
 	case s.isStarted:
@@ -47,7 +48,7 @@ func (s *Simulation) AddService(settings callkernel.Service, nodeCount int, setU
 	case settings.DNS != "":
 		s.t.Fatalf("AddService(%q) lists its nodes, so DNS must be empty, not %q", settings.Name, settings.DNS)
 	}
-	service := &Service{sim: s, settings: settings, releases: []release{{setUp: setUp}}}
+	service := &Service{sim: s, settings: settings, releases: []release{{setUp: setUp, resultHooks: resultHooks}}}
 	for number := 1; number <= nodeCount; number++ {
 		machine := s.cluster.AddInstance(fmt.Sprint(settings.Name, "-", number), settings.Name, cluster.Application{ConfigureNode: service.configureNode})
 		service.nodes = append(service.nodes, &Node{service: service, machine: machine})
@@ -59,6 +60,7 @@ func (s *Simulation) AddService(settings callkernel.Service, nodeCount int, setU
 func (s *Service) configureNode(process *cluster.Process, config *callkernel.NodeConfig, _ *base.Environment) {
 	deployed := s.releases[process.Build-1]
 	config.SchemaVersion, config.Setup, config.Development = deployed.schemaVersion, deployed.setUp, true
+	config.ResultHooks = deployed.resultHooks
 	if config.Setup == nil {
 		config.Setup = func(context.Context, *callkernel.Kernel) error { return nil }
 	}
@@ -120,12 +122,12 @@ func (s *Service) RunOnEachInstance(client KernelFunc) error {
 
 // Deploy restarts the nodes in turn with another release, each once the previous one is ready, and returns when the last one is.
 // schemaVersion is the release's NodeConfig.SchemaVersion, which starts at 0. As in production, a rollback must not lower it.
-func (s *Service) Deploy(schemaVersion int, setUp KernelFunc) {
+func (s *Service) Deploy(schemaVersion int, setUp KernelFunc, resultHooks ...callkernel.AnyMethod) {
 	s.sim.t.Helper()
 	if !s.sim.isStarted {
 		s.sim.t.Fatalf("Deploy was called on %s before Simulation.Start", s.settings.Name)
 	}
-	s.releases = append(s.releases, release{schemaVersion, setUp})
+	s.releases = append(s.releases, release{schemaVersion, setUp, resultHooks})
 	for _, node := range s.nodes {
 		node.machine.Build = uint64(len(s.releases))
 		node.machine.Tracef("Service.Deploy of release %d", node.machine.Build)

@@ -6,12 +6,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -99,7 +97,7 @@ func TestOnResultOfSubmitterOutlastsRollingDeploy(t *testing.T) {
 			var results sync.Map
 			upgradeNode := func(index int) {
 				require.NoError(t, s.nodes[index].ShutdownForRestart(s.ctx))
-				s.environments[index].Build = 2
+				s.configs[index].ResultHooks = []callkernel.AnyMethod{charge} // The executable stays the same, as if a setting enabled the hook.
 				s.startNodes([]int{index}, func(k *callkernel.Kernel) {
 					charge.OnResult(k, func(_ context.Context, _ *callkernel.Tx, result intResult) error {
 						results.Store(result.Request, result.State)
@@ -135,53 +133,40 @@ func TestOnResultOfSubmitterOutlastsRollingDeploy(t *testing.T) {
 	}
 }
 
-func TestDeferredHookEndsUnderSubmittersExecutable(t *testing.T) {
+func TestSubmitRefusesUndeclaredResultHook(t *testing.T) {
 	s := newForwardingService(t, 1)
 	s.startNodes(allNodes)
-	leader, follower := s.waitForLeader()
-	s.waitForLatestFormat()
-	upgradeNode := func(index int) {
-		require.NoError(t, s.nodes[index].ShutdownForRestart(s.ctx))
-		s.environments[index].Build = 2
-		s.startNodes([]int{index})
+	s.waitForLeader()
+	firstID, err := charge.Submit(s.ctx, s.nodes[0], "first", 1, callkernel.WithRoutingKey("key"))
+	require.NoError(t, err)
+	for _, node := range s.nodes {
+		require.NoError(t, node.ShutdownForRestart(s.ctx))
 	}
-	countDeferredHooks := func() int {
-		current, _ := s.waitForLeader()
-		for _, k := range s.nodes[current].ListKernels() {
-			if stats, err := k.GetStats(s.ctx); err == nil {
-				return stats.PendingTimers
-			}
+	s.startNodes(allNodes, recordResults)
+	s.waitForLeader()
+	for _, node := range s.nodes {
+		_, err = charge.Submit(s.ctx, node, "second", 1, callkernel.WithRoutingKey("key"))
+		require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
+		require.ErrorContains(t, err, "NodeConfig.ResultHooks")
+		if node.GetStats().Takeovers == 0 { // It does not know the hook, so the leader decides.
+			id, err := charge.Submit(s.ctx, node, "first", 1, callkernel.WithRoutingKey("key"))
+			require.NoError(t, err)
+			require.Equal(t, firstID, id)
 		}
-		return -1
 	}
-	upgradeNode(follower)
-	s.chargeAmount(follower, "key", 1)
-	s.waitUntil("the hook is deferred", func() bool { return countDeferredHooks() == 1 })
-	upgradeNode((follower + 1) % 3)
-	upgradeNode(leader)
-	s.waitUntil("the call is closed", func() bool { return countDeferredHooks() == 0 })
 }
 
-func TestDrainNamesAndAbandonsDeferredHook(t *testing.T) {
-	s := newForwardingService(t, 1)
-	for index := range s.environments { // The drain waits for the ack of the instance's call to itself.
-		s.environments[index].AdjustLimits = func(limits *base.Limits) { limits.AckDelay = 100 * time.Millisecond }
+func TestResultHooksMustMatchSetup(t *testing.T) {
+	s := newNodeService(t, 1, callkernel.Service{Instances: 1, Replicas: 1})
+	for _, invalid := range []callkernel.AnyMethod{nil, intMethod(nil)} {
+		s.configs[0].ResultHooks = []callkernel.AnyMethod{charge, invalid}
+		_, err := callkernel.OpenNode(s.ctx, s.configs[0])
+		require.ErrorContains(t, err, "NodeConfig.ResultHooks[1]")
 	}
-	s.startNodes(allNodes)
-	_, follower := s.waitForLeader()
-	s.waitForLatestFormat()
-	require.NoError(t, s.nodes[follower].ShutdownForRestart(s.ctx))
-	s.environments[follower].Build = 2
-	s.startNodes([]int{follower})
-	s.chargeAmount(follower, "key", 1)
-	leader, _ := s.waitForLeader()
-	k := s.nodes[leader].ListKernels()[0]
-	require.NoError(t, k.AbandonDeferredHooks(s.ctx)) // It has no effect before the drain.
-	s.waitUntil("the drain names the hook", func() bool {
-		ctx, cancel := context.WithTimeout(s.ctx, 100*time.Millisecond)
-		defer cancel()
-		return strings.Contains(fmt.Sprint(k.ForceDrain(ctx)), "may have an OnResult hook")
+	s.configs[0].ResultHooks = []callkernel.AnyMethod{charge}
+	node := s.startNode(0)
+	s.waitUntil("the node names the missing hook", func() bool {
+		return strings.Contains(fmt.Sprintf("%+v", node.GetStats()), "Setup has registered no OnResult hook")
 	})
-	require.NoError(t, k.AbandonDeferredHooks(s.ctx))
-	require.NoError(t, k.ForceDrain(s.ctx))
+	require.Empty(t, node.ListKernels())
 }

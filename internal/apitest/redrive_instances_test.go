@@ -61,6 +61,9 @@ func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 	}
 	var abortedKernel atomic.Pointer[callkernel.Kernel]
 	declineReserve, declineRelease := declineOnce(), declineOnce()
+	for index := range s.configs {
+		s.configs[index].ResultHooks = []callkernel.AnyMethod{voidReservation}
+	}
 	s.startNodes(allNodes, func(k *callkernel.Kernel) {
 		reserve.Handle(k, func(context.Context, *callkernel.Run, int) (intCommit, error) { return nil, declineReserve() })
 		release.Handle(k, func(ctx context.Context, run *callkernel.Run, _ int) (intCommit, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -27,10 +28,12 @@ func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsRes
 		engine.CheckOutsideTransaction(ctx),
 		checkKeyedPayloadSize("request", call.Payload, n.options.Limits.MaxPayloadBytes),
 		call.CheckRoutingKey(n.options.GetDirectory(), &n.options.Limits),
+		n.checkHookIsDeclared(call.Method),
 	); err != nil {
 		return engine.Call{}, err
 	}
 	engine.MarkCompensation(ctx, call)
+	call.RequiresResultHook = slices.Contains(n.options.ResultHooks, call.Method)
 	call.MayRepeat, call.Submitter = engine.MayRepeat(ctx), engine.GetSubmitter(ctx)
 	engine.NoteUnsavedWork(ctx)
 	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Warn)
@@ -212,7 +215,6 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 	if running == nil {
 		return response{err: errRerouted}
 	}
-	hooks := n.resolveSubmitterBuild(&message.call)
 	// A new database may replace a lost one, which has the keys and the calls.
 	err := kernel.waitUntilActive(ctx)
 	if err == nil {
@@ -225,7 +227,7 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 	if cause := running.Err(); isDamaged || cause != nil && errors.Is(err, cause) {
 		err = errRerouted
 	}
-	answer.err, answer.resultHooks = err, hooks
+	answer.err = err
 	return answer
 }
 

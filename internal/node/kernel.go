@@ -173,7 +173,7 @@ func (k *Kernel) addRegistration(description string, added engine.Registration) 
 
 // Start starts the current engine, and on a pinned node every later one.
 func (k *Kernel) Start(ctx context.Context) error {
-	if err := cmp.Or(k.startQueries(), ctx.Err()); err != nil {
+	if err := cmp.Or(k.checkResultHooks(), k.startQueries(), ctx.Err()); err != nil {
 		return err
 	}
 	k.isSetUp.Store(true)

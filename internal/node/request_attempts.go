@@ -130,9 +130,8 @@ func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous
 	return n.waitUntil(ctx, &n.routeWaiters, func() bool { return (*n.leaders.Load())[instance] != previous }) == nil
 }
 
-// forwardSubmit adds what target cannot know to message: the hooks of this release, and when the application made the request.
+// forwardSubmit adds what target cannot know to message: when the application made the request.
 func (n *Node) forwardSubmit(ctx context.Context, message request, target string, startTime time.Duration) response {
-	n.describeResultHook(&message.call)
 	if message.call.HasTimeout() {
 		clock, err := n.getClock(ctx, message.instance, target)
 		if err != nil {
@@ -141,7 +140,6 @@ func (n *Node) forwardSubmit(ctx context.Context, message request, target string
 		message.startTime = clock.convertTime(startTime)
 	}
 	answer := n.requests.forwardInWindow(ctx, message, target)
-	n.adoptResultHooks(answer.resultHooks)
 	if base.GetCode(answer.err) == base.CodeMoved { // target may have restarted.
 		n.forgetClock(target)
 	}

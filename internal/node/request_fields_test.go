@@ -19,7 +19,7 @@ func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
 		RoutingKey: "routing", SameInstanceAs: base.CallID{Epoch: 1, Counter: 2}, IdempotencyKey: "idempotency", OrderingKey: "ordering",
 		Metadata: map[string]string{"a": "b"}, Labels: map[string]string{"c": "d"}, Start: protocol.NewAbsoluteTime(time.Unix(4, 0)),
 		Deadline: protocol.NewRelativeTime(time.Second), Detached: true, IsCompensation: true, Compensates: base.CallID{Epoch: 5, Counter: 6},
-		RequiresResultHook: true, SubmitterBuild: 7, FieldHashes: []byte{8}, MayRepeat: true, IsAwaitedByRedrive: true,
+		RequiresResultHook: true, FieldHashes: []byte{8}, MayRepeat: true, IsAwaitedByRedrive: true,
 		Submitter: base.CallID{Epoch: 9, Counter: 10},
 	}}
 	for field, value := range reflect.ValueOf(sent.call).Fields() {

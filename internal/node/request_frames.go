@@ -67,8 +67,6 @@ type response struct {
 	call     engine.Call
 	// clock answers kindClock.
 	clock processTime
-	// resultHooks answers a kindSubmit whose SubmitterBuild is that of the receiver.
-	resultHooks resultHooks
 	// instance has made the call of a kindSubmit. Its receiver sets it only for a former owner of the key's shard.
 	instance string
 	// lacksKey says that the instance has neither the idempotency key of a kindSubmit nor its shard.
@@ -85,7 +83,7 @@ type requestSuffix struct {
 	mayRepeat, isAwaitedByRedrive      bool
 	compensates                        base.CallID
 	startTime                          processTime
-	cancelToken, submitterBuild        uint64
+	cancelToken                        uint64
 	fieldHashes                        string
 	signalSender                       protocol.SignalSender
 	submitter                          base.CallID
@@ -97,7 +95,7 @@ func (s *requestSuffix) codeFields(c *binenc.Coder) {
 	c.CallID(&s.compensates)
 	s.startTime.codeFields(c)
 	binenc.Uint(c, &s.cancelToken)
-	binenc.Fixed64(c, &s.submitterBuild)
+	binenc.Fixed64(c, new(uint64)) // Release b445def9 sends the checksum of its executable.
 	binenc.String(c, &s.fieldHashes)
 	s.signalSender.CodeFields(c)
 	c.CallID(&s.submitter)
@@ -112,13 +110,13 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
 		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.IsAwaitedByRedrive, r.call.Compensates,
-		r.startTime, r.cancelToken, r.call.SubmitterBuild, string(r.call.FieldHashes), r.signalSender, r.call.Submitter, r.queryDepth,
+		r.startTime, r.cancelToken, string(r.call.FieldHashes), r.signalSender, r.call.Submitter, r.queryDepth,
 	}
 }
 
 func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
-	r.startTime, r.cancelToken, r.call.SubmitterBuild, r.call.MayRepeat = s.startTime, s.cancelToken, s.submitterBuild, s.mayRepeat
+	r.startTime, r.cancelToken, r.call.MayRepeat = s.startTime, s.cancelToken, s.mayRepeat
 	r.signalSender, r.call.IsAwaitedByRedrive, r.call.Submitter, r.queryDepth = s.signalSender, s.isAwaitedByRedrive, s.submitter, s.queryDepth
 	if s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
@@ -223,7 +221,6 @@ type responseSuffix struct {
 	redrives, redrivenAs base.CallID
 	firstFieldHashes     []byte
 	clock                processTime
-	resultHooks          resultHooks
 	instance             string
 	lacksKey             bool
 	// A node of wire version 5 omits the remaining field.
@@ -237,8 +234,8 @@ func (s *responseSuffix) codeFields(c *binenc.Coder) {
 	c.CallID(&s.redrives)
 	c.CallID(&s.redrivenAs)
 	s.clock.codeFields(c)
-	c.Bool(&s.resultHooks.isKnown)
-	binenc.Slice(c, &s.resultHooks.methods, (*binenc.Coder).MethodName)
+	c.Bool(new(bool)) // In this field and the next, release b445def9 answers that checksum with its result hooks.
+	binenc.Slice(c, new([]base.MethodName), (*binenc.Coder).MethodName)
 	c.Bytes(&s.firstFieldHashes)
 	binenc.String(c, &s.instance)
 	c.Bool(&s.lacksKey)
@@ -253,7 +250,7 @@ func (r *response) encode(id uint64) []byte {
 		failure = base.Errorf(base.CodeStorageFailed, "%w", r.err)
 	}
 	sent, encoder, suffix := *r, binenc.NewEncoder(nil), responseSuffix{client: r.call.GetClient()}
-	suffix.redrives, suffix.redrivenAs, suffix.clock, suffix.resultHooks = r.call.GetOptions().Redrives, r.call.RedrivenAs, r.clock, r.resultHooks
+	suffix.redrives, suffix.redrivenAs, suffix.clock = r.call.GetOptions().Redrives, r.call.RedrivenAs, r.clock
 	suffix.instance, suffix.lacksKey, suffix.isApplicationError = r.instance, r.lacksKey, r.isApplicationError
 	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
@@ -271,7 +268,7 @@ func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	suffix.codeFields(&decoder)
 	answer.call.Response.Data = envelope.Join(answer.call.Response.Data, suffix.responseHeader)
 	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}, Redrives: suffix.redrives}
-	answer.call.RedrivenAs, answer.clock, answer.resultHooks = suffix.redrivenAs, suffix.clock, suffix.resultHooks
+	answer.call.RedrivenAs, answer.clock = suffix.redrivenAs, suffix.clock
 	answer.instance, answer.lacksKey, answer.isApplicationError = suffix.instance, suffix.lacksKey, suffix.isApplicationError
 	if failure != nil {
 		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict && !suffix.isApplicationError {

@@ -44,8 +44,9 @@ type requestTable struct {
 	owners       map[base.Epoch]string
 	leaderClocks []*leaderClock
 	// clocks holds the latest reading of each node's clock.
-	clocks      map[string]clockReading
-	resultHooks resultHooks
+	clocks map[string]clockReading
+	// undeclaredHooks holds the methods for which checkHookIsDeclared fails.
+	undeclaredHooks map[base.MethodName]bool
 }
 
 type pendingRequest struct {
@@ -71,7 +72,7 @@ func newRequestTable(n *Node, network base.Network) requestTable {
 		node:        n, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
 		usedInstances: map[string]bool{}, clocks: map[string]clockReading{}, waitingResponses: map[base.Conn][]base.Signal{},
-		windows: map[windowKey]*requestWindow{},
+		windows: map[windowKey]*requestWindow{}, undeclaredHooks: map[base.MethodName]bool{},
 	}
 }
 

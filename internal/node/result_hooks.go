@@ -1,64 +1,50 @@
 package node
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// resultHooks lists the methods for which the node's executable registers an OnResult hook. A node knows them once it has started a
-// kernel, or has submitted a call to a node with the same executable.
-type resultHooks struct {
-	isKnown bool
-	methods []base.MethodName
-}
+// A submitted call stores whether its submitter has a result hook, since the leader may be of a release without it. A node can submit
+// before it has run Setup, so Options.ResultHooks declares those hooks (journal/declared-result-hooks.md).
 
-func (n *Node) getResultHooks() resultHooks {
+// checkResultHooks compares the registrations of a Setup with Options.ResultHooks, and remembers the hooks that it omits.
+func (k *Kernel) checkResultHooks() error {
+	if k.isPinned() { // Its node has no Submit.
+		return nil
+	}
+	n := k.Node
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	hooks := &n.requests.resultHooks
-	if hooks.isKnown || n.takeoverCount == 0 {
-		return *hooks
-	}
-	for _, name := range slices.Sorted(maps.Keys(n.instances)) {
-		if kernel := n.instances[name].kernel; kernel != nil && kernel.startedEngine != nil {
-			for _, registration := range kernel.registrations {
-				if registration.Function != nil && registration.Function.Kind() == protocol.ResultHook {
-					hooks.methods = append(hooks.methods, registration.Name)
-				}
-			}
-			hooks.isKnown = true
-			break
+	var registered []base.MethodName
+	for _, registration := range k.registrations {
+		if registration.Function != nil && registration.Function.Kind() == protocol.ResultHook {
+			registered = append(registered, registration.Name)
 		}
 	}
-	return *hooks
+	for _, method := range n.options.ResultHooks {
+		if !slices.Contains(registered, method) {
+			return base.Errorf(base.CodeInvalidArgument,
+				"NodeConfig.ResultHooks lists %s, but Setup has registered no OnResult hook for it; register one, or remove it from the list", method)
+		}
+	}
+	for _, method := range registered {
+		if !slices.Contains(n.options.ResultHooks, method) {
+			n.requests.undeclaredHooks[method] = true
+		}
+	}
+	return nil
 }
 
-func (n *Node) adoptResultHooks(hooks resultHooks) {
-	if hooks.isKnown {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.requests.resultHooks = hooks
+// checkHookIsDeclared returns an error if a Setup of this node has registered a result hook for method that Options.ResultHooks omits.
+func (n *Node) checkHookIsDeclared(method base.MethodName) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.requests.undeclaredHooks[method] {
+		return nil
 	}
-}
-
-// describeResultHook lets a call that is forwarded keep the hook of this release.
-func (n *Node) describeResultHook(call *protocol.CallRequest) {
-	if hooks := n.getResultHooks(); hooks.isKnown {
-		call.RequiresResultHook = slices.Contains(hooks.methods, call.Method)
-	} else {
-		call.SubmitterBuild = engine.GetBuild(&n.options.Environment)
-	}
-}
-
-// resolveSubmitterBuild clears a SubmitterBuild that is this node's own, and then returns the hooks for the submitter.
-func (n *Node) resolveSubmitterBuild(call *protocol.CallRequest) resultHooks {
-	if call.SubmitterBuild == 0 || call.SubmitterBuild != engine.GetBuild(&n.options.Environment) {
-		return resultHooks{}
-	}
-	call.SubmitterBuild = 0
-	return n.getResultHooks()
+	return base.Errorf(base.CodeInvalidArgument, "%s has an OnResult hook on node %s, so Submit needs that method in NodeConfig.ResultHooks; "+
+		"a deploy could otherwise lose the hook of a node that has not run Setup", method, n.options.Self.Name)
 }

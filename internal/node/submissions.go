@@ -12,6 +12,7 @@ import (
 // executeSubmit executes a request of kindSubmit. If release b445def9 has moved its key's shard, a former owner may have the call.
 func (n *Node) executeSubmit(ctx context.Context, running *engine.Engine, message *request) (response, error) {
 	message.call.AllowsAnyInstance = true // Submit has checked the routing key.
+	undeclaredErr := n.checkHookIsDeclared(message.call.Method)
 	var askedOwners []record.FormerOwner
 	for {
 		var result struct {
@@ -22,6 +23,9 @@ func (n *Node) executeSubmit(ctx context.Context, running *engine.Engine, messag
 		err := running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
 			if result.isAccepted, result.formerOwners = tx.CheckSubmission(&message.call, askedOwners); result.isAccepted {
 				result.id, err = tx.CallWithoutInterceptor(&message.call)
+			}
+			if err == nil && tx.HasNewCalls() { // A repeated request gets its first call, since the refusal would deny that.
+				return undeclaredErr
 			}
 			return err
 		})

@@ -122,11 +122,6 @@ func (m *Machine) checkWorkFinished() error {
 		}
 		return base.Errorf(base.CodeDraining, "open runs: %d; open calls and hooks: %d%s", m.countRuns(), callCount, note)
 	}
-	if deferred, isFound := m.findNextDeferredHook(); isFound {
-		return base.Errorf(base.CodeDraining, "call %s was submitted by another executable, which may have an OnResult hook for %s; "+
-			"run the instance with that one, wait until %s, or pass --abandon-deferred-hooks (Kernel.AbandonDeferredHooks)",
-			deferred.ID, deferred.Method, deferred.FinishedAt.Add(m.limits.IdempotencyKeyRetention).Time().Format(time.RFC3339))
-	}
 	if dueAt := m.readNextDueTime(); dueAt != 0 {
 		return base.Errorf(base.CodeDraining, "a timer or delayed call is due at %s", dueAt.Time().Format(time.RFC3339))
 	}

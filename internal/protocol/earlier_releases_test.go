@@ -66,3 +66,23 @@ func TestChildOfFormat6KeepsWaitingForFailedResultHook(t *testing.T) {
 		require.True(t, child.ResultPending)
 	}
 }
+
+func TestDeferredHookOfEarlierReleaseIsDecidedOnce(t *testing.T) {
+	for _, hasHook := range []bool{true, false} {
+		f := newEditFixture()
+		m, c := f.caller.machine, f.call
+		if !hasHook {
+			c.task.method.functions[ResultHook] = nil
+		}
+		f.caller.runCycle(func() {
+			m.editCall(c)
+			c.State, c.Phase, c.RequiresResultHook = base.StateDone, record.PhaseFinished, false
+			c.FinishedAt, c.SubmitterBuild, c.NotBefore = m.now.Wall, 7, m.now.Wall
+			m.updateTimerEntry(c)
+		})
+		stored := f.caller.storage.calls[c.ID.Counter]
+		require.Equal(t, hasHook, stored.ResultPending)
+		require.Equal(t, !hasHook, stored.IsClosed())
+		require.Zero(t, m.readNextDueTime())
+	}
+}

@@ -71,10 +71,8 @@ type CallRequest struct {
 	Submitter base.CallID
 	// MayRepeat is Draft.MayRepeat of the function that submits the request, which may run on another node.
 	MayRepeat bool
-	// RequiresResultHook says that the release of the node that forwards the request has an OnResult hook for Method.
+	// RequiresResultHook says that the node that submits the request has an OnResult hook for Method.
 	RequiresResultHook bool
-	// SubmitterBuild identifies the executable of that node instead, if it does not know its hooks.
-	SubmitterBuild uint64
 }
 
 // CodeFields encodes or decodes the request, for a node that forwards it. Every release reads these fields.

@@ -105,7 +105,7 @@ func TestCallEditsAreAtomic(t *testing.T) {
 		change func(*Machine, *call)
 	}{
 		"recovery":      {base.StateDone, (*Machine).inheritCall},
-		"deferred hook": {base.StateDone, (*Machine).examineDeferredHook},
+		"deferred hook": {base.StateDone, (*Machine).decideDeferredHook},
 		"late result": {base.StateInDoubt, func(m *Machine, c *call) {
 			m.finishInDoubtCall(m.getPeer("callee").session, c, &wire.LateResult{Status: wire.Status{State: base.StateDone}})
 		}},

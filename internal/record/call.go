@@ -145,8 +145,8 @@ type CallRecord struct {
 	CompensatePending bool
 	// RequiresResultHook and RequiresCompensateHook say that a release had that hook while the call was open.
 	RequiresResultHook, RequiresCompensateHook bool
-	// SubmitterBuild, unless 0, identifies an executable that submitted the call and may have a result hook for it. A finished call
-	// that has one is examined again at NotBefore.
+	// SubmitterBuild is set only by release b445def9, for a call whose submitter did not know its hooks. A finished call that has one
+	// waits in TimerIndex, for at most an hour, until its result hook is decided.
 	SubmitterBuild uint64
 	// IsCompensated says that a compensate hook has committed.
 	IsCompensated bool

@@ -18,3 +18,5 @@ unknown hook as a failing one would keep all such calls in memory.
 out of order, and counts in `pending_timers` meanwhile. Nothing is stored before the database has format 7, since 0579392 could not honour it.
 
 **Test.** `TestOnResultOfSubmitterOutlastsRollingDeploy`, `TestOnResultOutlastsRollback`, `TestDeferredHookEndsUnderSubmittersExecutable`.
+
+**Later.** A [declaration](../declared-result-hooks.md) has replaced the checksum, the deferred hooks and their test.

@@ -1,4 +1,4 @@
-# A caller that fails over to a clock that is ahead cancels a pending call early (open)
+# A caller that fails over to a clock that is ahead cancels a pending call early
 
 - **Found by:** the attempt to fix [caller-failover-expires-call-early.md](caller-failover-expires-call-early.md).
 - **Symptom:** A call that no callee has started ends with `deadline_exceeded` long before its timeout.
@@ -19,4 +19,5 @@
 
   The last row is a late charge, so it was not kept. A reading does not show which offset held when a call was made. Each step of the leader's clock would have to commit
   before the next reading is used. A record also does not say whether its deadline came from `WithDeadline`, which must not move if the old leader's clock was the wrong one.
-- **Test:** `testdata/bugs/remaining/caller-failover-expires-pending-call`, which is expected to fail.
+- **Fix:** The [deadline clock](../deadline-clock.md), which the next leader continues. The arguments above hold only where the monotonic clocks stop or restart too.
+- **Test:** `testdata/bugs/remaining/caller-failover-expires-pending-call`.

@@ -1,4 +1,4 @@
-# An `OnResult` hook that configuration enables is dropped during its rollout (open)
+# An `OnResult` hook that configuration enables is dropped during its rollout
 
 - **Found by:** reading. The model tester `remaining` reproduced it.
 - **Symptom:** `OnResult` does not run for a call from a node whose setting enables the hook in an unchanged executable.
@@ -10,4 +10,5 @@
 - **Why nothing narrower exists:** Until `Setup` runs, a node with the setting and one without it make the same calls to the library. Arguments and the
   environment differ between nodes anyway, and omit files. Only `Setup` tells the two apart, and running it on a scratch database would repeat its
   side effects. The application would have to declare its hooks, or a version of its settings, through a new API.
-- **Test:** `testdata/bugs/remaining/configured-onresult-is-dropped`, which is expected to fail.
+- **Fix:** The node [declares the hook](../declared-result-hooks.md), and `Submit` refuses an undeclared one. The script declares it.
+- **Test:** `testdata/bugs/remaining/configured-onresult-is-dropped`.

@@ -21,8 +21,6 @@ def execute_case(cluster):
     restart_node(cluster, "booking-1", 1)
     cluster.wait_until_ready()
     result = cluster.run_command("drain", "booking-3", "--abandon-keys", "--wait", "25s")
-    if "--abandon-deferred-hooks" in result.stdout:  # The drain cannot know that the canary has no hook.
-        result = cluster.run_command("drain", "booking-3", "--abandon-keys", "--abandon-deferred-hooks", "--wait", "25s")
     return 0, result.returncode
 
 

@@ -53,3 +53,11 @@ func registerHandlers(k *ck.Kernel) {
 		return err
 	})
 }
+
+func init() {
+	configureNode = func(config *ck.NodeConfig) {
+		if *service != "payments" {
+			config.ResultHooks = []ck.AnyMethod{Book}
+		}
+	}
+}
