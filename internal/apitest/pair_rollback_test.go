@@ -63,11 +63,32 @@ func (s *nodeService) checkPairRollback(awaitedNode string, listNodes func(nodeC
 		s.waitUntil("the replica waits for payments-2", func() bool {
 			require.Empty(t, slices.Concat(s.nodes[0].ListKernels(), s.nodes[1].ListKernels()))
 			return slices.ContainsFunc(node.GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
-				return strings.Contains(replica.Problem, "and "+awaitedNode+" may have a later one") &&
-					strings.Contains(replica.Problem, "remove them from the directory or DNS")
+				return strings.Contains(replica.Problem, "needs all 3 copies") && strings.Contains(replica.Problem, "No answer from "+awaitedNode)
 			})
 		})
 	}
 	s.startNode(2)
 	require.Equal(t, 3, s.chargeAmount(0, "after-rollback", 7))
+}
+
+func TestPairGainsThirdNodeInColdStart(t *testing.T) {
+	service := callkernel.Service{Name: "payments", Instances: 1, Keyed: true}
+	s := newNodeService(t, 3, service)
+	directory := s.configs[0].Directory
+	entries := directory.ListInstances()
+	require.NoError(t, directory.ReplaceWithServices([]callkernel.Service{service}, entries[:2]...))
+	s.startNode(0)
+	s.startNode(1)
+	require.Equal(t, 1, s.chargeAmount(0, "before", 7))
+	for index, node := range s.nodes[:2] {
+		if err := node.ShutdownForRestart(s.ctx); !errors.Is(err, callkernel.ErrReplicasNeeded) {
+			require.NoError(t, err)
+		}
+		copied := t.TempDir() // A copy has no restart proof.
+		require.NoError(t, os.CopyFS(copied, os.DirFS(s.configs[index].DataDirectory)))
+		s.configs[index].DataDirectory = copied
+	}
+	require.NoError(t, directory.ReplaceWithServices([]callkernel.Service{service}, entries...))
+	s.startAllNodes()
+	require.Equal(t, 2, s.chargeAmount(2, "after", 7))
 }

@@ -180,6 +180,8 @@ func (n *Node) explainMissingMajority(status *replication.Status) string {
 		return fmt.Sprintf("%sWaiting or restarting does not help. To continue from the best copy on %s, %s.", lost, joinNames(intact), force)
 	case status.NeedsForce:
 		return fmt.Sprintf("%s To do that, %s.", status.Problem, force)
+	case status.AwaitsCopies && len(n.members.listSilentTargets()) > 0: // An outdated record lacks the nodes that have joined since.
+		return fmt.Sprintf("%s No answer from %s.", status.Problem, joinNames(n.members.listSilentTargets()))
 	}
 	return status.Problem
 }

@@ -10,10 +10,10 @@ import (
 // The disk of a sole voter without a restart proof can be an image from before its group grew, onto any nodes. The nodes that it
 // reaches in a partition declare the others dead and get their placement, so neither the placement nor the present record says whom to ask.
 
-// updateBaseRecord follows the record for as long as no sole voter waits, and no pair that may have grown.
+// updateBaseRecord follows the record for as long as no sole voter waits.
 func (n *Node) updateBaseRecord() {
 	for _, status := range n.statuses {
-		if status.IsUnconfirmedSoleVoter || status.IsUnconfirmedPair && status.HasData && n.getReplicaCount() > 2 {
+		if status.IsUnconfirmedSoleVoter {
 			return
 		}
 	}
@@ -55,32 +55,4 @@ func (n *Node) listPossibleVoters(instance string) (names []string, requiredCoun
 		return names, len(names)
 	}
 	return names, len(names) - 1
-}
-
-// listPossibleThirdVoters returns the other nodes that may know a later configuration of a group of two. It reads the directory
-// or DNS, because an old record lacks the nodes that were added since. silentAddresses are those of DNS at which no node has reported
-// its name, or the DNS name while that has no answer.
-func (n *Node) listPossibleThirdVoters(instance string) (names, silentAddresses []string) {
-	service := n.getService()
-	if max(service.Replicas, n.getReplicaCount()) <= 2 {
-		return nil, nil
-	}
-	if service.DNS != "" {
-		names, _ = n.listPossibleVoters(instance)
-		for _, m := range n.members.listMembers(responseTimeout) { // A report can precede the node's entry in the record.
-			if !slices.Contains(names, m.report.Node) {
-				names = append(names, m.report.Node)
-			}
-		}
-		if len(n.members.addresses) == 0 {
-			return names, []string{service.DNS}
-		}
-		return names, n.members.listSilentTargets()
-	}
-	for _, listed := range n.options.GetDirectory().ListNodes(service.Name) {
-		if listed.Name != n.options.Self.Name {
-			names = append(names, listed.Name)
-		}
-	}
-	return names, nil
 }

@@ -114,8 +114,6 @@ type Placement struct {
 	// RequiredAnswerCount of them have answered.
 	PossibleVoters      []string
 	RequiredAnswerCount int
-	// SilentAddresses may belong to nodes that PossibleVoters lacks. A pair without restart proofs waits while there is one.
-	SilentAddresses []string
 	// ForkWitness is another node whose Status has HasMetFork, or "". It stops this replica too.
 	ForkWitness string
 	// HasBrokenLink says that this node cannot reach a peer that others reach. Calls wait for its transfer, whose backoff then does not grow.

@@ -206,16 +206,16 @@ func TestLogAndMemoryStayBoundedWhileFollowerIsDown(t *testing.T) {
 	})
 }
 
-func TestRemainingVotersRestartFreelyAfterDemotion(t *testing.T) {
+func TestRemainingVotersRebootOneAtATimeAfterDemotion(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
 		s.hosts[2].kill()
 		s.Sleep(s.limits.ProvedDemotionTimeout + time.Second)
 		for _, h := range s.hosts[:2] {
 			h.losePower()
+			s.start(h)
+			assert.Less(t, s.timeNextCommit(), time.Second)
 		}
-		s.start(s.hosts[:2]...)
-		assert.Less(t, s.timeNextCommit(), time.Second)
 
 		// The other voter has every commit, so this one's disk can be lost too.
 		s.hosts[0].kill()
