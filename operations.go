@@ -1,6 +1,7 @@
 package callkernel
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -41,6 +42,9 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // includes the parents on peers whose [Method.OnCompensate] hook may yet call the instance. If
 // ctx ends first, the error says what is left.
 //
+// It returns the error of [Kernel.CheckRemovable] without starting. After the drain, [Kernel.RemoveInstance] returns the lock that
+// lets a directory omit the instance.
+//
 // Peers send the instance no new call, except one from [WithSameInstanceAs], or one that a drain
 // waits for through child calls and that no other instance can run.
 //
@@ -48,18 +52,40 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // Re-drive them, or use [Kernel.DrainAndAbandonFailedCalls]. [CallFilter].Redrivable finds all but the compensations that a hook may have
 // replaced, and the error names one.
 //
-// The removal also deletes the instance's idempotency keys, so that a repeated [Method.Submit] would make a second call. In a service
-// with listed shards or one listed instance, Drain therefore returns [ErrDraining] without starting while a key is stored, and checks
-// again at its end. Move the shards and wait for the keys to expire, or use [Kernel.DrainAndAbandonKeys]. A key that only
+// The removal also deletes the instance's idempotency keys, so that a repeated [Method.Submit] would make a second call. For the only
+// listed instance of a service, or a former owner of shards, Drain therefore returns [ErrDraining] without starting while a key is stored,
+// and checks again at its end. Wait for the keys to expire, or use [Kernel.DrainAndAbandonKeys]. A key that only
 // [Config].FailureRetention keeps does not count, unless its call has been re-driven.
 //
-// The instance keeps draining, across restarts too, until [Kernel.CancelDrain], or until it has left
-// a peer's directory and is listed again. A restart or a deploy needs no drain.
+// The instance keeps draining, across restarts too, until [Kernel.CancelDrain]. A restart or a deploy needs no drain.
 func (k *Kernel) Drain(ctx context.Context) error {
 	if err := k.DrainAndAbandonFailedCalls(ctx); err != nil {
 		return err
 	}
 	return k.checkNoFailedCalls(ctx)
+}
+
+// CheckRemovable returns [ErrInvalidArgument] if the instance's service cannot continue without it: if it owns shards or the
+// schedules, or belongs to a service that sets [Service.Instances]. The only instance of a service is removed with that service.
+func (k *Kernel) CheckRemovable(ctx context.Context) error {
+	return k.engine.Apply(ctx, (*protocol.Machine).CheckRemovable)
+}
+
+// RemoveInstance returns the lock of the service without this instance, whose drain must be complete. The removal takes effect
+// once that lock is passed to [Directory.SetLock], and the name can never be used again. "callkernel drain" does both. The result
+// is nil if there is nothing to record: in development mode, and for the only instance of a service.
+func (k *Kernel) RemoveInstance(ctx context.Context) (lock []byte, err error) {
+	err = k.engine.Apply(ctx, func(machine *protocol.Machine) error {
+		changed, err := machine.BuildRemovalLock()
+		if changed != nil {
+			lock = changed.Marshal()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return lock, nil
 }
 
 func (k *Kernel) checkNoFailedCalls(ctx context.Context) error {
@@ -75,7 +101,9 @@ func (k *Kernel) checkNoFailedCalls(ctx context.Context) error {
 
 // DrainAndAbandonFailedCalls is [Kernel.Drain] for an instance whose failed calls may be deleted with it.
 func (k *Kernel) DrainAndAbandonFailedCalls(ctx context.Context) error {
-	if err := k.engine.Apply(ctx, (*protocol.Machine).CheckKeysExpired); err != nil {
+	if err := k.engine.Apply(ctx, func(machine *protocol.Machine) error {
+		return cmp.Or(machine.CheckRemovable(), machine.CheckKeysExpired())
+	}); err != nil {
 		return err
 	}
 	if err := k.ForceDrain(ctx); err != nil {
@@ -86,13 +114,17 @@ func (k *Kernel) DrainAndAbandonFailedCalls(ctx context.Context) error {
 
 // DrainAndAbandonKeys is [Kernel.Drain] for an instance whose idempotency keys may be deleted with it.
 func (k *Kernel) DrainAndAbandonKeys(ctx context.Context) error {
+	if err := k.CheckRemovable(ctx); err != nil {
+		return err
+	}
 	if err := k.ForceDrain(ctx); err != nil {
 		return err
 	}
 	return k.checkNoFailedCalls(ctx)
 }
 
-// ForceDrain is [Kernel.Drain] for an instance whose failed calls and idempotency keys may be deleted with it. It still waits for open work.
+// ForceDrain is [Kernel.Drain] for an instance whose failed calls and idempotency keys may be deleted with it. It also drains
+// one that is not removable, as for the removal of its whole service. It still waits for open work, and the instance keeps its shards.
 func (k *Kernel) ForceDrain(ctx context.Context) error {
 	if err := k.engine.Apply(ctx, (*protocol.Machine).StartDrain); err != nil {
 		return err

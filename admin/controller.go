@@ -85,6 +85,11 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	if request.Undo {
 		return adminapi.DrainResult{}, c.kernel.CancelDrain(ctx)
 	}
+	if request.AbandonService {
+		request.AbandonKeys, request.AbandonFailed = true, true
+	} else if err := c.kernel.CheckRemovable(ctx); err != nil {
+		return adminapi.DrainResult{}, err
+	}
 	if request.AbandonDeferredHooks {
 		if err := c.kernel.AbandonDeferredHooks(ctx); err != nil {
 			return adminapi.DrainResult{}, err

@@ -16,6 +16,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
 
@@ -111,7 +112,7 @@ func (s *session) openRemote(ctx context.Context) {
 func (s *session) openDatabase(ctx context.Context) error {
 	options := inspector.Options{Path: s.databasePath}
 	if s.directoryFile != "" {
-		options.GetDirectory = sync.OnceValues(s.loadDirectory)
+		options.GetDirectory = sync.OnceValues(s.loadLockedDirectory)
 	}
 	reader, err := inspector.Open(options)
 	if err != nil {
@@ -154,8 +155,17 @@ func (s *session) selectLocalTargets(deployment adminapi.Deployment) error {
 		s.address+s.databasePath, strings.Join(names, ", "))
 }
 
-func (s *session) selectDirectoryTargets() error {
+// loadLockedDirectory returns the directory with the instances and shards of its lock files.
+func (s *session) loadLockedDirectory() (*directory.Snapshot, error) {
 	snapshot, err := s.loadDirectory()
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.WithLocks(snapshot.LoadLocks(s.directoryFile)), nil
+}
+
+func (s *session) selectDirectoryTargets() error {
+	snapshot, err := s.loadLockedDirectory()
 	if err != nil {
 		return err
 	}

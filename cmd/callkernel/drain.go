@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 type drainFlags struct {
@@ -21,13 +23,16 @@ func newDrainCommand(c *cli) *cobra.Command {
 	var flags drainFlags
 	command := &cobra.Command{
 		Use:   "drain INSTANCE...",
-		Short: "Make instances refuse new calls, and wait until they can be removed",
-		Long: `Make instances refuse new calls, and wait until they can be removed. An instance keeps draining after
+		Short: "Make instances refuse new calls, and remove them from their lock once nothing is open",
+		Long: `Make instances refuse new calls, and wait until nothing is open. An instance keeps draining after
 this command ends, across restarts too, until --undo. A restart or a deploy needs no drain.
 Calls that its own open calls wait for are still accepted.
 
+A complete drain removes the instance from the lock file of its service. That is final: the name cannot be used again.
+An instance that owns shards or the schedules cannot be removed, except with its whole service.
+
 The removal of an instance deletes its failed calls, so the drain is not complete while one can be re-driven.
-It also deletes its idempotency keys, so the drain of an instance that can own shards is refused until those have expired.`,
+It also deletes its idempotency keys, so the drain is refused while a repeated request can still need one.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.drainInstances),
@@ -35,18 +40,18 @@ It also deletes its idempotency keys, so the drain of an instance that can own s
 	command.Flags().BoolVar(&flags.request.Undo, "undo", false, "make the instances accept calls again")
 	command.Flags().BoolVar(&flags.request.AbandonFailed, "abandon-failed", false, "complete the drain although failed calls can be re-driven")
 	command.Flags().BoolVar(&flags.request.AbandonKeys, "abandon-keys", false, "drain although idempotency keys have not expired")
+	command.Flags().BoolVar(&flags.request.AbandonService, "abandon-service", false,
+		"drain for the removal of the whole service, with its shards, failed calls and keys; changes no lock")
 	command.Flags().BoolVar(&flags.request.AbandonDeferredHooks, "abandon-deferred-hooks", false,
 		"do not wait for OnResult hooks that only the executable which submitted a call may have")
 	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "how long to wait for the drain to complete")
 	return command
 }
 
-func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []string) (err error) {
-	targets := make(adminapi.Fleet, len(names))
-	for index, name := range names {
-		if targets[index], err = s.getTarget(name); err != nil {
-			return err
-		}
+func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []string) error {
+	targets, err := f.selectTargets(s, names)
+	if err != nil || len(targets) == 0 {
+		return err
 	}
 	s.selected = targets
 	replies := adminapi.Broadcast(targets, func(target adminapi.Target) (adminapi.DrainResult, error) { return f.drainInstance(ctx, target) })
@@ -55,11 +60,11 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 		for _, reply := range replies {
 			p.printRow(reply.Instance, describeDrain(reply), reply.Result.Remaining)
 		}
-	}), s.reportFailures(adminapi.ListFailures(replies)))
+	}), f.recordRemovals(s, replies), s.reportFailures(adminapi.ListFailures(replies)))
 	hasKeys := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasKeys }
 	if index := slices.IndexFunc(replies, hasKeys); err == nil && index >= 0 {
 		return newExitError(exitUnhealthy, "removing %s would delete idempotency keys, so a repeated request would make a second call; "+
-			"move its shards while it is not draining and wait for IdempotencyKeyRetention (FailureRetention for a re-driven call), "+
+			"wait for IdempotencyKeyRetention (FailureRetention for a re-driven call), "+
 			"or pass --abandon-keys", replies[index].Instance)
 	}
 	hasFailedCalls := func(reply adminapi.Reply[adminapi.DrainResult]) bool { return reply.Result.HasFailedCalls }
@@ -73,6 +78,63 @@ func (f *drainFlags) drainInstances(ctx context.Context, s *session, names []str
 		return newExitError(exitUnhealthy, "the drain is not complete after --wait %s; run the command again, or pass --undo", f.wait)
 	}
 	return err
+}
+
+// selectTargets omits the instances that an earlier drain has removed.
+func (f *drainFlags) selectTargets(s *session, names []string) (targets adminapi.Fleet, _ error) {
+	for _, name := range names {
+		if s.isRemoved(name) {
+			if f.request.Undo {
+				return nil, newExitError(exitFailure, "the drain of %s is complete and final; list a new name and run 'callkernel init'", name)
+			}
+			s.printNotice("Instance %s is removed already.", name)
+			continue
+		}
+		target, err := s.getTarget(name)
+		if err != nil {
+			return nil, err
+		}
+		// An instance of release b445def9 would give its shards away instead of refusing.
+		if snapshot := target.Directory; snapshot != nil && !f.request.Undo && !f.request.AbandonService {
+			if err := snapshot.CheckRemovable(name); err != nil {
+				return nil, err
+			}
+		}
+		targets = append(targets, target)
+	}
+	return targets, nil
+}
+
+func (s *session) isRemoved(name string) bool {
+	return len(s.known) > 0 && s.known[0].Directory != nil && s.known[0].Directory.IsRemoved(name)
+}
+
+// recordRemovals writes each drained instance to the lock file of its service.
+func (f *drainFlags) recordRemovals(s *session, replies []adminapi.Reply[adminapi.DrainResult]) error {
+	for _, reply := range replies {
+		target, _ := s.selected.GetTarget(reply.Instance)
+		if !reply.Result.Drained || f.request.AbandonService {
+			continue
+		}
+		if target.Directory == nil {
+			s.printNotice("Repeat the command with --directory to remove %s from its lock.", target.Name)
+			continue
+		}
+		lock, err := directory.LoadLock(s.directoryFile, target.Service)
+		if err == nil && (lock == nil || lock.ScheduleOwner == target.Name) { // The service sets Development, or ends with the instance.
+			continue
+		}
+		if err == nil {
+			err = directory.SaveLock(s.directoryFile, lock.WithRemoved(target.Name))
+		}
+		if err != nil {
+			return fmt.Errorf("instance %s is drained, but not removed from its lock: %w. Repeat the command with a writable copy of "+
+				"the directory and its locks", target.Name, err)
+		}
+		s.printNotice("Instance %s is removed from %s. Delete its entry from the directory, distribute both files, and stop its node.",
+			target.Name, directory.GetLockPath(s.directoryFile, target.Service))
+	}
+	return nil
 }
 
 // drainInstance repeats the request, each of which waits briefly at the instance.

@@ -80,7 +80,7 @@ func (s *session) watchDeployment(ctx context.Context) func() adminapi.Deploymen
 
 func (s *session) reloadDeployment(ctx context.Context, previous adminapi.Deployment) adminapi.Deployment {
 	if s.address == "" {
-		snapshot, err := s.loadDirectory()
+		snapshot, err := s.loadLockedDirectory()
 		if err != nil {
 			previous.Problem = "The page uses an earlier version of the directory: " + err.Error()
 			return previous

@@ -81,7 +81,7 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 	group.Go(func() { status.Nodes = m.ListNodes(ctx, deployment.Services...) })
 	status.Instances = mapConcurrently(deployment.Instances, func(target Target) InstanceStatus {
 		summary, age, err := pollTarget(ctx, m, m.summaries.getValue(target.Name), target.Inspector.GetSummary)
-		target.addShardProblem(&summary)
+		target.addLayoutProblem(&summary)
 		return InstanceStatus{Reply: Reply[Summary]{target.Name, summary, convertError(err)}, Service: target.Service, Age: age}
 	})
 	group.Wait()
@@ -96,6 +96,16 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 		status.Instances = append(status.Instances, listWaitingInstances(status)...)
 	}
 	return status
+}
+
+// addLayoutProblem reports that the operator's directory contradicts the lock of the instance's service.
+func (t Target) addLayoutProblem(summary *Summary) {
+	if t.Directory == nil {
+		return
+	}
+	if err := t.Directory.CheckLayout(t.Service); err != nil {
+		summary.Problems = append(slices.Clip(summary.Problems), convertError(err).Message)
+	}
 }
 
 // ListNodes asks each node of services for its replicas.

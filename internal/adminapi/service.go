@@ -82,6 +82,8 @@ type DrainRequest struct {
 	AbandonFailed bool `json:"abandon_failed,omitzero"`
 	// AbandonKeys lets the instance drain although it has idempotency keys that have not expired.
 	AbandonKeys bool `json:"abandon_keys,omitzero"`
+	// AbandonService drains an instance that its service cannot do without. It implies AbandonFailed and AbandonKeys.
+	AbandonService bool `json:"abandon_service,omitzero"`
 	// AbandonDeferredHooks ends the wait for result hooks that only another executable may have.
 	AbandonDeferredHooks bool `json:"abandon_deferred_hooks,omitzero"`
 }

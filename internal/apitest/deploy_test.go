@@ -138,7 +138,7 @@ func TestUnknownMethodFailsAfterRejectionTimeout(t *testing.T) {
 	require.ErrorContains(t, err, "payments.charge")
 }
 
-func TestDirectoryReloadAndDrainReplaceInstanceUnderLoad(t *testing.T) {
+func TestDirectoryReloadAndDrainAddAndRemoveInstanceUnderLoad(t *testing.T) {
 	ctx, caller, oldCallee := newPair(t)
 	path := filepath.Join(t.TempDir(), "directory.yaml")
 	writeDirectory := func(callees ...*kerneltest.Node) {
@@ -163,17 +163,18 @@ func TestDirectoryReloadAndDrainReplaceInstanceUnderLoad(t *testing.T) {
 	startNode(newCallee, handleLong(charge, workBriefly))
 	kerneltest.WaitUntil(t, "effect at payments-2", func() bool { return len(listEffects(t, newCallee, "charge")) > 0 })
 
-	require.NoError(t, oldCallee.Kernel.Drain(ctx))
-	oldEffects := listEffects(t, oldCallee, "charge")
-	oldCallee.Stop()
+	require.ErrorIs(t, oldCallee.Kernel.Drain(ctx), callkernel.ErrInvalidArgument)
+	require.NoError(t, newCallee.Kernel.Drain(ctx))
+	removedEffects := listEffects(t, newCallee, "charge")
+	newCallee.Stop()
 	charges.waitForMoreCalls()
-	writeDirectory(newCallee)
+	writeDirectory(oldCallee)
 	require.NoError(t, directory.Reload())
 	charges.waitForMoreCalls()
 
 	charges.stop()
 	requireAllDone(t, caller, charge, charges.ids)
-	require.ElementsMatch(t, makeRange(len(charges.ids)), append(oldEffects, listEffects(t, newCallee, "charge")...))
+	require.ElementsMatch(t, makeRange(len(charges.ids)), append(removedEffects, listEffects(t, oldCallee, "charge")...))
 }
 
 func TestDrainWaitsForRunsAndLastsUntilCancelled(t *testing.T) {

@@ -80,7 +80,7 @@ func TestDrainWaitsForDelayedCallToSameShard(t *testing.T) {
 	startNode(nodes[2])
 	chargeID := completeCall(t, booking, charge, 1, findRoutingKey(5))
 	kerneltest.Call(booking, refund, 1, callkernel.WithSameInstanceAs(chargeID), callkernel.WithDelay(time.Second))
-	require.NoError(t, owner.Kernel.Drain(ctx))
+	require.NoError(t, owner.Kernel.ForceDrain(ctx))
 	require.Equal(t, []int{1}, listEffects(t, owner, "refund"))
 }
 
@@ -125,4 +125,26 @@ func newRemovableCluster(t *testing.T) (ctx context.Context, booking, owner, rem
 // listOtherEntries returns the entries of the directory of node, apart from its own.
 func listOtherEntries(node *kerneltest.Node) []callkernel.Instance {
 	return slices.DeleteFunc(node.Config.Directory.ListInstances(), func(entry callkernel.Instance) bool { return entry.Name == node.Config.Instance })
+}
+
+func TestDrainRefusesInstanceThatItsServiceNeeds(t *testing.T) {
+	ctx, booking, owner, removable := newRemovableCluster(t)
+	for _, node := range []*kerneltest.Node{booking, owner, removable} {
+		startNode(node)
+	}
+	k := owner.Kernel
+	for _, drain := range []func(context.Context) error{k.Drain, k.DrainAndAbandonKeys, k.DrainAndAbandonFailedCalls} {
+		err := drain(ctx)
+		require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
+		require.ErrorContains(t, err, `instance "payments-1" owns shards 0-1023`)
+	}
+	require.False(t, owner.GetStats().Draining)
+	_, err := removable.Kernel.RemoveInstance(ctx)
+	require.ErrorContains(t, err, "is not drained")
+	require.NoError(t, removable.Kernel.Drain(ctx))
+
+	require.NoError(t, k.ForceDrain(ctx))
+	require.Equal(t, "0-1023", owner.GetStats().OwnedShards)
+	_, err = k.RemoveInstance(ctx)
+	require.ErrorContains(t, err, "owns shards")
 }

@@ -154,7 +154,7 @@ func (s *Snapshot) findContradiction(lock *Lock) error {
 		if instance, _ := s.GetInstance(locked.Name); instance.Service == lock.Service || !lock.needsEntry(locked) {
 			continue
 		}
-		if err := lock.CheckRemovable(locked.Name); err != nil {
+		if err := lock.checkRemovable(locked.Name); err != nil {
 			return fmt.Errorf("it omits instance %q; list it again: %w", locked.Name, err)
 		}
 		return fmt.Errorf(`it omits instance %q, which has not been drained; list it again, run "callkernel drain %[1]s", `+
@@ -177,22 +177,35 @@ func (s *Snapshot) findContradiction(lock *Lock) error {
 	return fmt.Errorf(`a shard never changes its instance; set "shards" to %s. %s`, strings.Join(changes, " and "), lock.describeSeparation())
 }
 
-// CheckRemovable is [Lock.CheckRemovable] for the service of instance, which need not have a lock yet.
-func (s *Snapshot) CheckRemovable(instance string) error {
-	listed, _ := s.GetInstance(instance)
-	switch service, isListed := s.GetService(listed.Service); {
-	case !isListed:
-		return nil
-	case service.Instances > 0:
-		return fmt.Errorf(`service %q sets "instances", which cannot change; remove nodes instead`, service.Name)
-	case s.GetLock(service.Name) == nil:
-		return s.NewLock(service.Name, 0).CheckRemovable(instance)
-	}
-	return s.GetLock(listed.Service).CheckRemovable(instance)
+// IsRemoved reports whether the lock of any service has removed the instance name, and no service has an instance of that name.
+func (s *Snapshot) IsRemoved(name string) bool {
+	_, isListed := s.GetInstance(name)
+	return !isListed && slices.ContainsFunc(slices.Collect(maps.Values(s.locks)), func(state LockState) bool {
+		return state.Lock != nil && state.Lock.IsRemoved(name)
+	})
 }
 
-// CheckRemovable returns an error unless a drain can remove the instance name from its service.
-func (l *Lock) CheckRemovable(name string) error {
+// CheckRemovable returns an error if the service of instance cannot continue without it. An only instance ends with its service.
+func (s *Snapshot) CheckRemovable(instance string) error {
+	listed, _ := s.GetInstance(instance)
+	var cause error
+	switch found := s.services[listed.Service]; {
+	case len(found.instanceNames) <= 1:
+	case found.settings.Instances > 0:
+		cause = fmt.Errorf(`service %q sets "instances", which cannot change; remove nodes instead`, listed.Service)
+	case s.GetLock(listed.Service) == nil:
+		cause = s.NewLock(listed.Service, 0).checkRemovable(instance)
+	default:
+		cause = s.GetLock(listed.Service).checkRemovable(instance)
+	}
+	if cause == nil {
+		return nil
+	}
+	return base.Errorf(base.CodeInvalidArgument, "%w. To remove the whole service, drain each instance with --abandon-service (Kernel.ForceDrain)", cause)
+}
+
+// checkRemovable returns an error unless a drain can remove the instance name from its service.
+func (l *Lock) checkRemovable(name string) error {
 	switch locked, isListed := l.FindInstance(name); {
 	case !isListed:
 		return nil

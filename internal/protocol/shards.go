@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -46,20 +45,27 @@ func (m *Machine) checkShard(shard int) error {
 	return base.Errorf(base.CodeWrongShard, `instance %s does not own shard %d; see "callkernel status"`, m.self.Name, shard)
 }
 
-// CheckRemovable returns an error if the service cannot continue without the instance. Its only instance ends with it.
+// CheckRemovable returns an error if the service cannot continue without the instance.
 func (m *Machine) CheckRemovable() error {
-	service := m.self.Service
-	if len(m.directory.ListServiceNames(service)) <= 1 {
-		return nil
+	if conflict := m.describeShardConflict(); conflict != "" {
+		return base.Errorf(base.CodeInvalidArgument, "%s", conflict)
 	}
-	err := m.directory.CheckRemovable(m.self.Name)
-	if conflict := m.describeShardConflict(); err == nil && conflict != "" {
-		err = errors.New(conflict)
+	return m.directory.CheckRemovable(m.self.Name)
+}
+
+// BuildRemovalLock returns the lock of the service without this drained instance, or nil if no lock file has to record the removal.
+func (m *Machine) BuildRemovalLock() (*directory.Lock, error) {
+	if err := m.CheckRemovable(); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return base.Errorf(base.CodeInvalidArgument, "%w. To remove the whole service, drain each instance with --abandon-service (Kernel.ForceDrain)", err)
+	if !m.meta.Draining {
+		return nil, base.Errorf(base.CodeInvalidArgument, "instance %s is not drained; call Kernel.Drain first", m.self.Name)
 	}
-	return nil
+	lock := m.directory.GetLock(m.self.Service)
+	if err := m.CheckDrained(); err != nil || lock == nil || lock.ID == directory.DevelopmentID || lock.ScheduleOwner == m.self.Name {
+		return nil, err
+	}
+	return lock.WithRemoved(m.self.Name), nil
 }
 
 // receiveShardQuery answers the claim of an instance of release b445def9, or a query of queryFormerOwners.
@@ -87,6 +93,3 @@ func (m *Machine) listMetInstances(service string) (names []string) {
 	}
 	return names
 }
-
-// NoteSender does nothing.
-func (m *Machine) NoteSender(base.MethodName, bool) {}

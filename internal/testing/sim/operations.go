@@ -137,9 +137,6 @@ func (s *simulation) runDrain(ctx context.Context, kernel *callkernel.Kernel) er
 		s.Counters["operation_drain_abandoned_failures"]++
 		return kernel.DrainAndAbandonFailedCalls(ctx)
 	}
-	if errors.Is(err, base.ErrStoredKeys) {
-		return kernel.ForceDrain(ctx)
-	}
 	if err == nil {
 		s.Counters["operation_drain_completed"]++
 	}

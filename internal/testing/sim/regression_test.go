@@ -60,10 +60,14 @@ func TestShortKeyRetentionDoesNotRewriteKeysContinually(t *testing.T) {
 
 func TestCallPinnedToRemovedInstanceFails(t *testing.T) {
 	runScript(t, func(s *script) {
+		removed := s.addPeer("payments")
+		s.callee.Stop()
+		s.Sleep(5 * time.Second)
 		firstID := s.commitCall(shortPlan)
-		s.addPeer("payments")
-		require.NoError(t, s.callee.Process.Kernel.Drain(s.callee.Process.Context()))
-		s.removeNode(s.callee)
+		s.requireStateAfter(time.Minute, firstID, callkernel.StateDone)
+		s.callee.Start()
+		require.NoError(t, removed.Process.Kernel.Drain(removed.Process.Context()))
+		s.removeNode(removed)
 		s.Sleep(time.Second)
 		var pinnedID callkernel.CallID
 		require.NoError(t, s.caller.Process.Kernel.Update(s.caller.Process.Context(), func(ctx context.Context, tx *callkernel.Tx) (err error) {
@@ -102,6 +106,10 @@ func TestReplayedDrainMessageDoesNotBlockCalls(t *testing.T) {
 
 func TestDrainWaitsForCallerWhoseHandshakeWasNotStored(t *testing.T) {
 	runScript(t, func(s *script) {
+		remaining := s.callee
+		s.callee = s.addPeer("payments")
+		remaining.deployRelease(false)
+		s.Sleep(5 * time.Second)
 		s.callee.Disk.FreeBytes = disk.NoOverwrites
 		s.caller = s.addPeer("booking")
 		id := s.commitCall(shortPlan)
@@ -110,7 +118,8 @@ func TestDrainWaitsForCallerWhoseHandshakeWasNotStored(t *testing.T) {
 		s.Sleep(time.Second)
 		s.callee.Disk.FreeBytes = disk.Unlimited
 
-		s.addPeer("payments")
+		remaining.deployRelease(true)
+		s.Sleep(5 * time.Second)
 		require.NoError(t, s.callee.Process.Kernel.Drain(s.callee.Process.Context()))
 		s.removeNode(s.callee)
 		s.caller.Start()
@@ -149,7 +158,7 @@ func TestHandlersThatKillTheProcessLateAllFail(t *testing.T) {
 
 func TestCrashAfterDrainOfCallerRestoresNoRun(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.addPeer("booking")
+		s.caller = s.addPeer("booking")
 		s.requireStateAfter(100*time.Millisecond, s.commitCall(shortPlan), callkernel.StateDone)
 		require.NoError(t, s.caller.Process.Kernel.Drain(s.caller.Process.Context()))
 		s.callee.Kill()
