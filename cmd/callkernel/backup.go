@@ -39,7 +39,8 @@ func (c *cli) waitUntilCurrent(ctx context.Context, reader *database.Reader) err
 		return err
 	}
 	return newExitError(exitFailure, "replica %q may be stale, because it has no leader or is catching up, or its node is paused or has crashed: "+
-		"back up another replica, or pass --allow-stale to copy it without the commits that it lacks", c.databasePath)
+		"back up another replica, or pass --allow-stale to copy it without the commits that it lacks; "+
+		"if the node was rolled back to 0579392, delete %q", c.databasePath, reader.GetCurrentLockPath())
 }
 
 func (c *cli) backUpDatabase(ctx context.Context, destination string, allowsStale bool) error {

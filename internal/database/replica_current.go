@@ -40,8 +40,8 @@ func (r *Replica) releaseCurrentLock() {
 	}
 }
 
-// getCurrentLockPath returns the path of the file that WaitUntilCurrent observes.
-func (r *Reader) getCurrentLockPath() string { return r.files.path + currentLockSuffix }
+// GetCurrentLockPath returns the path of the file that WaitUntilCurrent observes.
+func (r *Reader) GetCurrentLockPath() string { return r.files.path + currentLockSuffix }
 
 // WaitUntilCurrent waits for two calls of Replica.MarkCurrent, after which a replica has the commits from before the wait, or
 // fails with ctx.Err(). It does not wait for an unreplicated database, a replica that was shut down, or one of 0579392.
@@ -76,7 +76,7 @@ func (r *Reader) readLabel(ctx context.Context) (label pagefile.Label, _ error) 
 }
 
 func (r *Reader) isCurrentLockFree() (bool, error) {
-	lock := flock.New(r.getCurrentLockPath(), flock.SetFlag(os.O_RDONLY))
+	lock := flock.New(r.GetCurrentLockPath(), flock.SetFlag(os.O_RDONLY))
 	isFree, err := lock.TryRLock()
 	return isFree, errors.Join(err, lock.Close())
 }

@@ -7,4 +7,5 @@
   does not end. It also gains shards only on the node of its name, as from format 7 on.
 - **Cost:** A move waits for the end of the upgrade.
 - **Remains:** A 0579392 node that runs the old owner with the new directory releases the shards by itself, and another such node can take them back.
-- **Test:** `TestShardMoveWaitsForEndOfUpgrade`. The script now obeys that report of `status`.
+- **Replaced:** [A node of 0579392 is now refused](../mixed-versions.md), and shards no longer move.
+- **Test:** The script of this name asserts the refusal, and that no call is lost.

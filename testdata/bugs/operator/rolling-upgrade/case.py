@@ -1,35 +1,75 @@
-"""Upgrades nodes from 0579392 one at a time under load, with a rollback half-way."""
+"""Upgrades a fleet from b445def9 node by node, under load and faults. SEED selects the order of the services, and the faults.
+
+front is a single copy from Open, booking has an instance count, and payments has replicated nodes from Open. booking is rolled back halfway.
+The other two are upgraded completely with KeepOldFormats, and rolled back then."""
 from load import *
 
-def restart_node(name, version, deletes_disk=False):
-    exit_codes = stop_nodes([name], random.choice([signal.SIGTERM, signal.SIGKILL])) if nodes[name].is_running() else None
-    if deletes_disk:
-        shutil.rmtree(name)
-    has_started = start_nodes([name], version)
-    is_healthy = has_started and wait_until_healthy(40)
-    print_progress(name, version, "exit codes:", exit_codes, "started:", has_started, "healthy:", is_healthy)
-    if not has_started:
-        print("   ", pathlib.Path(name + ".log").read_text().splitlines()[-1][:300])
-    elif not is_healthy:
+OLD_RELEASE, KEEP_FLAG = "b445def9", "-keep-old-formats"
+seed = int(os.environ.get("SEED", random.randrange(1 << 32)))
+choices, violations = random.Random(seed), {}
+
+def require_health(description):
+    if not wait_until_healthy(60):
         execute_cli("status", is_printed=True)
-    time.sleep(2.5 * has_started)
-    return has_started
+        violations[f"unhealthy after {description}"] = 1
+
+def restart_node(name, version, keeps_old_formats=False):
+    node = nodes[name]
+    stop_nodes([name], choices.choice([signal.SIGTERM, signal.SIGKILL]))
+    node.flags = [flag for flag in node.flags if flag != KEEP_FLAG] + [KEEP_FLAG] * keeps_old_formats
+    if not start_nodes([name], version):
+        violations[f"{name} does not start with {version}"] = pathlib.Path(name + ".log").read_text().splitlines()[-1][:300]
+    require_health(f"the start of {name} with {version}")
+    print_progress(name, "runs", version, *node.flags)
+
+def inject_fault():
+    node, is_pause = nodes[choices.choice(list(nodes))], choices.random() < 0.5
+    if is_pause:
+        node.process.send_signal(signal.SIGSTOP), time.sleep(2), node.process.send_signal(signal.SIGCONT)
+    else:
+        stop_nodes([node.name]), time.sleep(1), start_nodes([node.name])
+    require_health(f"the {'pause' if is_pause else 'crash'} of {node.name}")
+
+def roll_nodes(names, version, keeps_old_formats=False):
+    for name in names:
+        if not violations:
+            restart_node(name, version, keeps_old_formats), inject_fault()
+
+def check_formats(service, expected):
+    list_formats = lambda: {row[0] for row in select_rows(service, "SELECT version FROM callkernel_meta")}
+    if not violations and not wait_until(lambda: list_formats() == {expected}, 15):
+        violations[f"{service} lacks format {expected}"] = list_formats()
+
+def upgrade_service(service):
+    names = list_nodes(service)
+    init_services(service)
+    first_names = names[:2] if service == "booking" else names
+    roll_nodes(first_names, "current", keeps_old_formats=first_names == names)
+    check_formats(service, 7)
+    roll_nodes(first_names, OLD_RELEASE)
+    roll_nodes(choices.sample(names, len(names)), "current")
+    check_formats(service, 8)
 
 def run_upgrade():
-    settings = {"node_count": 3} if os.environ.get("LISTED") else {"node_count": int(os.environ.get("NODES", 3)), "instances": 3}
-    flags = (["-open"] if os.environ.get("OPEN") else []) + ["-retention", os.environ.get("RETENTION", "0s")]
     start_outage("card", "the card is declined")
-    start_cluster({"booking": settings, "payments": settings}, "0579392", flags)
-    load = Load("booking", uses_submit="-open" not in flags)
-    time.sleep(6)
-    first_half = ["booking-1", "payments-1", "booking-2", "payments-2"]
-    for name in first_half:
-        restart_node(name, "current")
-    for name in first_half:
-        restart_node(name, "0579392") or restart_node(name, "0579392", deletes_disk=True)
-    for name in random.sample(list(nodes), len(nodes)):
-        restart_node(name, "current")
-    time.sleep(8)
-    return {}, load.check_calls()
+    services = {"front": {"node_count": 1, "replicas": 1}, "booking": {"node_count": 3, "instances": 3}, "payments": {"node_count": 3}}
+    define_cluster(services, OLD_RELEASE)
+    for name in list_nodes("front") + list_nodes("payments"):
+        nodes[name].flags.append("-open")
+    require_value(start_nodes(list(nodes)) and wait_until_healthy(), "the cluster starts")
+    loads = [Load("booking", thread_count=4), Load("front", uses_submit=False, thread_count=2, token_prefix="f")]
+    time.sleep(5)
+    order = choices.sample(list(services), len(services))
+    print_progress(f"SEED={seed}", *order)
+    for service in order:
+        upgrade_service(service)
+    if not violations:
+        for load in loads:
+            load.stop_load()
+            while load.execute_action(float("inf")):
+                pass
+        for load in loads:
+            violations.update({f"{load.caller_service}: {name}": count for name, count in load.check_calls().items()})
+    return {}, violations
 
 run_case(run_upgrade)

@@ -129,9 +129,17 @@ def execute_cli(*arguments, version="current", is_printed=False, input_text="", 
 def wait_until_healthy(timeout=60):
     return wait_until(lambda: all(execute_cli("status").returncode == 0 and not time.sleep(0.2) for _ in range(3)), timeout, 0.3)
 
+def init_services(*services):
+    """Runs `callkernel init` for services, which defaults to all."""
+    result = execute_cli("init", *(services or ["--all"]))
+    require_value(result.returncode == 0, f"init succeeds: {result.stderr}")
+
 def start_cluster(services, version="current", flags=()):
     define_cluster(services, version, flags)
-    require_value(start_nodes(list(nodes)) and wait_until_healthy(), "the cluster starts")
+    require_value(start_nodes(list(nodes)), "the nodes start")
+    if current_services := sorted({node.service for node in nodes.values() if node.version == "current"}):
+        init_services(*current_services)
+    require_value(wait_until_healthy(), "the cluster starts")
 
 def find_leader(instance):
     for node in nodes.values():

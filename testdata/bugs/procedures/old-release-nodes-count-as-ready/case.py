@@ -1,4 +1,4 @@
-"""Two nodes of a service with database format 6 are replaced by empty nodes of b70e4a4. The third stops once every node is ready."""
+"""Two nodes of a service with database format 8 are replaced by empty nodes of b445def9. The third stops once every node is ready."""
 from cluster import *
 
 def is_ready(node):
@@ -7,13 +7,13 @@ def is_ready(node):
         return connection.getresponse().status == 200
 
 def run_rollback():
-    require_value(os.path.exists("bin/b70e4a4/node"), "release b70e4a4 is built")
-    start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 3, "instances": 3}})
+    require_value(os.path.exists("bin/b445def9/node"), "release b445def9 is built")
+    start_cluster({"booking": {"node_count": 1, "replicas": 1}, "payments": {"node_count": 3, "instances": 3}})
     time.sleep(3)
     for name in ("payments-3", "payments-2"):
         stop_nodes([name], signal.SIGTERM), shutil.rmtree(name)
         # Trigger: the replacement cannot read the format of the databases.
-        has_started = start_nodes([name], "current" if IS_CONTROL else "b70e4a4")
+        has_started = start_nodes([name], "current" if IS_CONTROL else "b445def9")
         time.sleep(5)
         if not (has_started and wait_until_healthy(15) and wait_until(lambda: all(map(is_ready, nodes.values())), 10)):
             require_value(not IS_CONTROL, "the replacement becomes ready")

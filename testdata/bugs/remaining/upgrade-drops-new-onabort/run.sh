@@ -1,4 +1,4 @@
 #!/usr/bin/env bash
-# Usage: [CONTROL=1] run.sh CHECKOUT. Exit status: 0 passed, 1 the bug exists, 3 harness error.
+# Usage: run.sh CHECKOUT. Exit code: 0 if every check passes; 1 after a violation; 3 for a harness error.
 case_directory=$(dirname "$(realpath "$0")")
-exec "$case_directory/../harness/run_upgrade_case.sh" "${1:-}" "$case_directory"
+exec "$case_directory/../../operator/harness/run.sh" "${1:-}" "$case_directory/case.py" 0579392

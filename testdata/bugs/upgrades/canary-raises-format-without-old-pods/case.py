@@ -1,4 +1,4 @@
-"""One of three pods is upgraded. The pods of 0579392 are absent from DNS for about 15 s, and return with their volumes. The upgraded pod then fails."""
+"""One of three pods is upgraded. The pods of b445def9 are absent from DNS for about 15 s, and return with their volumes. The upgraded pod then fails."""
 from cluster import *
 
 def create_pods_of_release(names, executable):
@@ -17,7 +17,9 @@ os.link("bin/node", "bin/node-current")
 old_executable, old_names = os.environ["OLD_EXECUTABLE"], ["payments-1", "payments-2"]
 write_directory([build_dns_service("payments", 4)])
 create_pods_of_release([*old_names, "payments-3"], old_executable)
-init_service("payments")
+subprocess.run([os.environ["OLD_CLI"], "init", "payments", "--timeout", "60s", "--directory", "directory.json", "--ca", "certs/ca.crt",
+                "--cert", "certs/services/payments.crt"], check=True)
+assert execute_cli("init", "payments").returncode == 0  # It writes the lock.
 assert wait_until_healthy() and count_confirmed_charges() == 8
 delete_pods(["payments-3"])
 create_pods_of_release(["payments-3"], "bin/node-current")
@@ -26,7 +28,7 @@ delete_pods(old_names, signal_number=signal.SIGKILL)
 # Trigger: a pod that DNS omits is declared dead after 13 s.
 record_path = pathlib.Path("data/payments-3/payments-3.db.replicas/membership")
 log("the old pods are deleted")
-log("the record has format 7:", wait_until(lambda: '"database_format":7' in record_path.read_text(), 2 if IS_CONTROL else 35))
+log("the record has format 8:", wait_until(lambda: '"database_format":8' in record_path.read_text(), 2 if IS_CONTROL else 35))
 create_pods_of_release(old_names, old_executable)
 assert wait_until(lambda: count_confirmed_charges() == 8, 20)
 log("status exits with 0:", bool(wait_until_healthy(10)))

@@ -1,8 +1,8 @@
-"""The current CLI recovers the backups of a replicated service whose nodes all run 0579392."""
+"""The current CLI recovers the backups of a replicated service whose nodes all run b445def9."""
 from cluster import *
 
 def run_recovery():
-    start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 3, "version": "0579392"}})
+    start_cluster({"booking": {"node_count": 1, "replicas": 1}, "payments": {"node_count": 3, "version": "b445def9"}})
     names = list_nodes("payments")
     for name in names:
         execute_cli("backup", "--database", nodes[name].get_database_path(name), name + ".backup").check_returncode()
@@ -10,8 +10,8 @@ def run_recovery():
     for name in names:
         restore_backup(name + ".backup", name, name)
         arguments = ["recover", "--database", nodes[name].get_database_path(name), "--force", "--timeout", "1s"]
-        # Trigger: the CLI is upgraded before the service. If it refuses, that of 0579392 is used.
-        versions = ["0579392"] if IS_CONTROL else ["current", "0579392"]
+        # Trigger: the CLI is upgraded before the service. If it refuses, that of b445def9 is used.
+        versions = ["b445def9"] if IS_CONTROL else ["current", "b445def9"]
         require_value(any("can be started" in execute_cli(*arguments, version=version, node_name=name).stdout for version in versions), "the recovery ends")
     start_nodes(names)
     state = wait_for_final_state("booking-1", make_call("booking-1", "payments.charge", {"token": "deposit"}), 12)["state"]

@@ -6,16 +6,17 @@ def restart_node(name, version):
     return start_nodes([name], version) and wait_until_healthy(12)
 
 def run_rollback():
-    start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 3, "instances": 3}}, "0579392")
+    start_cluster({"booking": {"node_count": 1, "replicas": 1}, "payments": {"node_count": 3, "instances": 3}}, "b445def9")
+    init_services()
     for name in list_nodes("payments"):
         require_value(restart_node(name, "current"), "the upgrade succeeds")
-    require_value(wait_until(lambda: '"database_format":7' in pathlib.Path("payments-1/payments-1.db.replicas/membership").read_text(), 15), "the format rises")
+    require_value(wait_until(lambda: '"database_format":8' in pathlib.Path("payments-1/payments-1.db.replicas/membership").read_text(), 15), "the format rises")
     for instance in instances_by_service["payments"]:
         send_to_instance(instance, "execute", statement="INSERT INTO effects VALUES ('', '', '')")
     time.sleep(3)
     for name in list_nodes("payments")[:2]:
         # Trigger: the release cannot read the databases. The delay exceeds the 3 s after which a node reports a service-wide cause.
-        if not (restart_node(name, "current" if IS_CONTROL else "0579392") and not time.sleep(4) and wait_until_healthy(8)):
+        if not (restart_node(name, "current" if IS_CONTROL else "b445def9") and not time.sleep(4) and wait_until_healthy(8)):
             require_value(not IS_CONTROL, "status exits with 0")
             execute_cli("status", is_printed=True)
             return "the rollback stops", "the rollback stops"
