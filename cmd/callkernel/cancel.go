@@ -3,10 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +17,7 @@ import (
 type cancelFlags struct {
 	filterFlags
 
-	isDryRun, isConfirmed bool
+	isDryRun, isConfirmed, isForced, releasesHolds bool
 }
 
 func newCancelCommand(c *cli) *cobra.Command {
@@ -27,12 +27,16 @@ func newCancelCommand(c *cli) *cobra.Command {
 		Short: "Cancel calls by id or by filter",
 		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
 is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.
-A child, or a call that a handler has submitted, is cancelled once its selected ancestors have ended, and "skipped" if they
-do not within half of --timeout.
+Several calls are first held at their callees, so that the end of one neither starts another nor the fallback of a handler.
+Nothing is cancelled if an instance that has selected calls does not answer, or if a selected handler is past DisableCancel.
+If the command is interrupted while it cancels, the remaining calls stay held for a day: repeat it, or pass --release-holds.
 A filter skips compensations, and the calls that OnResult has made after a cancel request, such as refunds. Only an id cancels one.`,
 		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",
 		Args:    flags.validateArgs,
 		RunE: c.runChange(func(ctx context.Context, s *session, args []string) error {
+			if flags.releasesHolds {
+				return releaseAllHolds(ctx, s)
+			}
 			if len(args) > 0 {
 				return flags.cancelByID(ctx, s, args)
 			}
@@ -42,10 +46,18 @@ A filter skips compensations, and the calls that OnResult has made after a cance
 	flags.registerFlags(command)
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the selected calls and change nothing")
 	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm a cancel by filter")
+	command.Flags().BoolVar(&flags.isForced, "force", false, "cancel several calls although some of their runs cannot be held")
+	command.Flags().BoolVar(&flags.releasesHolds, "release-holds", false, "let the runs continue that an interrupted cancel has held")
 	return command
 }
 
 func (f *cancelFlags) validateArgs(command *cobra.Command, args []string) error {
+	if f.releasesHolds {
+		if len(args) > 0 || f.isDryRun || slices.ContainsFunc(filterFlagNames, command.Flags().Changed) {
+			return errors.New("--release-holds releases all holds of the selected instances, and takes no call id, filter or --dry-run")
+		}
+		return nil
+	}
 	return bulkChange{verb: "cancel", filterExample: "--method or --older-than"}.
 		validateSelection(command, args, f.filter.MaxAge, f.isDryRun || f.isConfirmed)
 }
@@ -55,9 +67,17 @@ func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string)
 	if err != nil {
 		return err
 	}
-	plan := &cancelPlan{session: s, outcomeDeadline: time.Now().Add(s.timeout / 2), keepsOrder: true}
-	for index := range calls {
-		plan.selectedCalls = append(plan.selectedCalls, newPlannedCall(&calls[index].Record))
+	plan := &cancelPlan{session: s, outcomeTimeout: s.timeout / 2}
+	for _, call := range calls {
+		latest := call.Record
+		for redrive, err := range call.caller.ScanRedrives(ctx, call.Record) {
+			if err != nil && base.GetCode(err) != base.CodeExpired {
+				return err
+			} else if err == nil {
+				latest = redrive
+			}
+		}
+		plan.calls = append(plan.calls, newSelectedCall(&call.Record, &latest))
 	}
 	return f.executePlan(ctx, plan)
 }
@@ -74,19 +94,19 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 	}
 	filter.NewestFirst = true
 	var compensationCount atomic.Int64
-	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (calls []*plannedCall, _ error) {
+	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (calls []*selectedCall, _ error) {
 		err := visitRecords(ctx, caller, filter, func(call adminapi.Record) {
 			if call.IsCompensation || call.FollowsCancel {
 				compensationCount.Add(1)
 			} else {
-				calls = append(calls, newPlannedCall(&call))
+				calls = append(calls, newSelectedCall(&call, &call))
 			}
 		})
 		return calls, err
 	})
 	plan := &cancelPlan{session: s, listingFailures: adminapi.ListFailures(replies)}
 	for _, reply := range replies {
-		plan.selectedCalls = append(plan.selectedCalls, reply.Result...)
+		plan.calls = append(plan.calls, reply.Result...)
 	}
 	if count := compensationCount.Load(); count > 0 {
 		s.printNotice("compensations, and calls of OnResult after a cancel request, that match the filter and were skipped: %d. "+
@@ -97,29 +117,24 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 
 func (f *cancelFlags) executePlan(ctx context.Context, plan *cancelPlan) error {
 	if !f.isDryRun {
-		plan.cancelCalls(ctx)
+		if err := plan.cancelCalls(ctx, f.isForced); err != nil {
+			return err
+		}
 	}
 	var results []adminapi.CancelResult
-	var skipErr error
-	for _, call := range plan.selectedCalls {
+	for _, call := range plan.calls {
 		if f.isDryRun {
 			call.Outcome = adminapi.CancelDryRun
 		}
 		if call.Outcome != "" {
 			results = append(results, call.CancelResult)
 		}
-		if call.Outcome == adminapi.CancelSkipped && skipErr == nil {
-			skipErr = plan.explainSkip(call)
-		}
 	}
 	failures := slices.DeleteFunc(plan.listingFailures, func(failure adminapi.Failure) bool {
 		return hasFailure(plan.requestFailures, failure.Instance)
 	})
 	failureErr := plan.reportFailures(append(failures, plan.requestFailures...))
-	if failureErr != nil && skipErr != nil {
-		plan.printNotice("%v", skipErr)
-	}
-	return cmp.Or(f.printResults(plan.session, results), failureErr, skipErr)
+	return cmp.Or(f.printResults(plan.session, results), failureErr)
 }
 
 func (f *cancelFlags) printResults(s *session, results []adminapi.CancelResult) error {

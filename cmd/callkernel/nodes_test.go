@@ -40,18 +40,25 @@ type nodeDeployment struct {
 	networks       []base.Network
 	servers        []*admin.Server
 	adminAddresses []string
+	// register, if set, adds to the handler of chargeMethod.
+	register func(*callkernel.Kernel)
 }
 
 // startListedNodes starts nodes that the directory lists, with the one instance payments.0.
 func startListedNodes(t *testing.T, otherEntries ...string) *nodeDeployment {
-	d, content := &nodeDeployment{}, "services: [{name: payments, instances: 1}]\ninstances:\n"+strings.Join(otherEntries, "")
+	d := &nodeDeployment{}
+	d.startListedNodes(t.Context(), t, otherEntries...)
+	return d
+}
+
+func (d *nodeDeployment) startListedNodes(ctx context.Context, t *testing.T, otherEntries ...string) {
+	content := "services: [{name: payments, instances: 1}]\ninstances:\n" + strings.Join(otherEntries, "")
 	for index := range 3 {
 		d.adminAddresses = append(d.adminAddresses, kerneltest.ReserveAddress(t))
 		content += fmt.Sprintf("- {name: payments-%d, service: payments, address: %q, admin_address: %q}\n",
 			index, kerneltest.ReserveAddress(t), d.adminAddresses[index])
 	}
-	d.startNodes(t.Context(), t, content, make([]string, 3))
-	return d
+	d.startNodes(ctx, t, content, make([]string, 3))
 }
 
 func startDNSNodes(t *testing.T) *nodeDeployment {
@@ -100,7 +107,9 @@ func (d *nodeDeployment) startNodes(ctx context.Context, t *testing.T, directory
 			TLS:    &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"},
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), ShutdownGracePeriod: time.Millisecond, Development: address == "",
 			Setup: func(_ context.Context, k *callkernel.Kernel) error {
-				chargeMethod.Handle(k, handleCharge)
+				if chargeMethod.Handle(k, handleCharge); d.register != nil {
+					d.register(k)
+				}
 				return nil
 			},
 		})

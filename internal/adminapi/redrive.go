@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"slices"
 
@@ -58,4 +59,15 @@ func (t Target) RedriveCalls(ctx context.Context, request RedriveRequest) (resul
 		}
 	}
 	return results, nil
+}
+
+// ScanRedrives yields the re-drive of call, which t has made, then the re-drive of that, and so on. It ends after an error.
+func (t Target) ScanRedrives(ctx context.Context, call Record) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for err := error(nil); err == nil && !call.RedrivenAs.IsZero(); {
+			if call, err = t.Inspector.FindRecord(ctx, Lookup{CallID: call.RedrivenAs}); !yield(call, err) {
+				return
+			}
+		}
+	}
 }

@@ -103,6 +103,8 @@ func (s Server) NewHandler() http.Handler {
 		listRoute:                 serveQuery(s, Inspector.ListRecords),
 		findRoute:                 serveQuery(s, Inspector.FindRecord),
 		cancelRoute:               serveChange(s, Controller.CancelCalls),
+		holdRoute:                 serveChange(s, Controller.HoldRuns),
+		releaseRoute:              serveChange(s, Controller.ReleaseHolds),
 		redriveRoute:              serveChange(s, Controller.RedriveCalls),
 		drainRoute:                serveChange(s, Controller.Drain),
 		retryRoute:                serveChange(s, Controller.RetryHooks),

@@ -29,6 +29,8 @@ type Inspector interface {
 // Controller changes one running instance.
 type Controller interface {
 	CancelCalls(ctx context.Context, request CancelRequest) ([]CancelResult, error)
+	HoldRuns(ctx context.Context, request HoldRequest) (base.HoldReport, error)
+	ReleaseHolds(ctx context.Context, request ReleaseRequest) (ReleaseResult, error)
 	RedriveCalls(ctx context.Context, request RedriveRequest) ([]RedriveResult, error)
 	Drain(ctx context.Context, request DrainRequest) (DrainResult, error)
 	RetryHooks(ctx context.Context, _ struct{}) (RetryResult, error)
@@ -58,8 +60,6 @@ const (
 	CancelAlreadyFinished CancelOutcome = "already_finished"
 	// CancelRequested is a committed request on which the callee has not decided yet.
 	CancelRequested CancelOutcome = "requested"
-	// CancelSkipped is a child call for which the CLI has sent no request, because an ancestor could still react to its cancel.
-	CancelSkipped CancelOutcome = "skipped"
 	// CancelDryRun is a call that a dry run selected.
 	CancelDryRun CancelOutcome = "dry_run"
 )

@@ -124,12 +124,18 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 // addRedrives returns each of calls once, followed by those of its re-drives that are found.
 func (t *tracer) addRedrives(ctx context.Context, calls []Record) (chains []Record) {
 	isListed := map[base.CallID]bool{}
-	for _, call := range calls {
-		caller, hasCaller := t.fleet.GetTarget(call.Instance)
-		for err := error(nil); err == nil && !isListed[call.CallID]; {
+	addCall := func(call Record) {
+		if !isListed[call.CallID] {
 			isListed[call.CallID], chains = true, append(chains, call)
-			if hasCaller && !call.RedrivenAs.IsZero() {
-				call, err = caller.Inspector.FindRecord(ctx, Lookup{CallID: call.RedrivenAs}) // addCompensations reports a missing one.
+		}
+	}
+	for _, call := range calls {
+		addCall(call)
+		if caller, hasCaller := t.fleet.GetTarget(call.Instance); hasCaller {
+			for redrive, err := range caller.ScanRedrives(ctx, call) {
+				if err == nil { // addCompensations reports a missing one.
+					addCall(redrive)
+				}
 			}
 		}
 	}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const forcedCancelAdvice = "--force cancels the calls anyway, which can start a waiting one, or the fallback of a handler that waits for one. " +
+	"To avoid fallbacks, cancel the handlers in an earlier command."
+
+// selectedCall is a call that a cancel command has selected. Outcome is empty until a request has returned one.
+type selectedCall struct {
+	adminapi.CancelResult
+
+	// The remaining fields describe the call that the cancel can stop, which is the latest re-drive of a failed one.
+	run base.HeldCall
+	// makerID is the parent or the submitter, or zero.
+	makerID         base.CallID
+	isOpen, isBound bool
+}
+
+func newSelectedCall(call, latest *adminapi.Record) *selectedCall {
+	service, _, _ := strings.Cut(latest.Method, ".")
+	isOpen := latest.Kind == adminapi.KindCall && !latest.State.IsFinal() && latest.State != base.StateInDoubt
+	selected := &selectedCall{
+		CancelResult: adminapi.CancelResult{Instance: call.Instance, CallID: call.CallID, Method: call.Method, State: latest.State},
+		run:          base.HeldCall{CallID: latest.CallID, RunID: latest.RunID, Service: service, Callee: latest.Peer},
+		makerID:      cmp.Or(latest.Parent, latest.Submitter), isOpen: isOpen, isBound: isOpen && latest.Bound,
+	}
+	if latest.CallID != call.CallID {
+		selected.Redrive = latest.CallID
+	}
+	return selected
+}
+
+// cancelPlan sends the requests of one cancel command.
+type cancelPlan struct {
+	*session
+
+	calls []*selectedCall
+	// listingFailures names the instances whose calls may match the filter without being in calls.
+	listingFailures, requestFailures []adminapi.Failure
+	// outcomeTimeout bounds the wait for the outcomes of all requests.
+	outcomeTimeout time.Duration
+}
+
+// cancelCalls gives each call an outcome, unless its instance is among requestFailures. After an error, it has cancelled nothing.
+func (p *cancelPlan) cancelCalls(ctx context.Context, isForced bool) error {
+	open := slices.DeleteFunc(slices.Clone(p.calls), func(call *selectedCall) bool { return !call.isOpen })
+	if len(open) > 0 && len(p.listingFailures) > 0 && !isForced {
+		return newExitError(getExitCode(p.reportFailures(p.listingFailures)), "nothing was cancelled, because the calls of %d of %d instances "+
+			"cannot be listed. Leave those out with --service or --instance.\n%s", len(p.listingFailures), len(p.selected), forcedCancelAdvice)
+	}
+	if len(open) < 2 {
+		p.sendRequests(ctx)
+		return nil
+	}
+	holder := newRunHolder(p.session, isForced)
+	if err := holder.holdSelectedCalls(ctx, open); err != nil {
+		return err
+	}
+	if p.sendRequests(ctx); len(p.requestFailures) > 0 {
+		p.printNotice("calls that were not cancelled stay held for %s. Repeat the command, or let them continue with 'callkernel cancel --release-holds'.",
+			base.MaxHoldDuration)
+		return nil
+	}
+	hasEnded := map[base.CallID]bool{}
+	for _, call := range open {
+		hasEnded[call.run.CallID] = call.Outcome != adminapi.CancelRequested
+	}
+	holder.shrinkHolds(ctx, hasEnded)
+	return nil
+}
+
+// sendRequests cancels the unbound calls first, newest first. Those then end at their caller, without getting the credit or the ordering key
+// of a cancelled predecessor.
+func (p *cancelPlan) sendRequests(ctx context.Context) {
+	outcomeDeadline := time.Now().Add(p.outcomeTimeout)
+	for _, isBound := range []bool{false, true} {
+		callsByInstance := map[string][]*selectedCall{}
+		for _, call := range p.calls {
+			if call.isBound == isBound && !hasFailure(p.requestFailures, call.Instance) {
+				callsByInstance[call.Instance] = append(callsByInstance[call.Instance], call)
+			}
+		}
+		p.requestFailures = append(p.requestFailures, adminapi.ListFailures(adminapi.Broadcast(p.selected, func(caller adminapi.Target) (any, error) {
+			return nil, cancelAtCaller(ctx, caller, callsByInstance[caller.Name], outcomeDeadline)
+		}))...)
+	}
+}
+
+func cancelAtCaller(ctx context.Context, caller adminapi.Target, calls []*selectedCall, outcomeDeadline time.Time) error {
+	slices.SortFunc(calls, func(a, b *selectedCall) int { return cmp.Compare(b.run.CallID.Counter, a.run.CallID.Counter) })
+	for page := range slices.Chunk(calls, adminapi.MaxPageSize) {
+		request := adminapi.CancelRequest{Wait: max(0, time.Until(outcomeDeadline))}
+		for _, call := range page {
+			request.CallIDs = append(request.CallIDs, call.CallID)
+		}
+		results, err := caller.Controller.CancelCalls(ctx, request)
+		if err != nil {
+			return err
+		}
+		for index, result := range results {
+			page[index].CancelResult = result
+		}
+	}
+	return nil
+}
+
+func hasFailure(failures []adminapi.Failure, instance string) bool {
+	return slices.ContainsFunc(failures, func(failure adminapi.Failure) bool { return failure.Instance == instance })
+}
