@@ -1,5 +1,6 @@
 """A booking has called DisableCancel, and waits for a charge that follows a running hold with its ordering key.
-The operator cancels all three with one filter. The control cancels the charge in an earlier command."""
+The operator cancels all three with one filter, and repeats that with --force after a refusal that has changed nothing.
+The control cancels the charge in an earlier command."""
 import os, sys
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "..", "undoing", "harness"))
 from cluster import IS_CONTROL, wait_until
@@ -12,7 +13,10 @@ def execute_case(cluster):
     wait_for_running_call(cluster, "payments.hold")
     wait_for_waiting_handler(cluster, cluster.submit_booking("b1", detail="disable-cancel-then-await-charge"))
     for method in ("payments.charge", "*") if IS_CONTROL else ("*",):
-        cluster.run_command("cancel", "--method", method, "--yes")
+        exit_code = cluster.run_command("cancel", "--method", method, "--yes").returncode
+    if exit_code != 0 and not cluster.list_effects("payments", "b1"):
+        if not any(call.get("cancel_requested") for call in list_open_calls(cluster)) and len(list_open_calls(cluster)) == 3:
+            cluster.run_command("cancel", "--method", "*", "--yes", "--force").check_returncode()
     wait_until("no open charge", lambda: not list_open_calls(cluster, "payments.charge"))
     return [], cluster.list_effects("payments", "b1")
 
