@@ -132,13 +132,6 @@ func (k *Kernel) ForceDrain(ctx context.Context) error {
 	return k.engine.WaitUntil(ctx, (*protocol.Machine).CheckDrained)
 }
 
-// AbandonDeferredHooks ends a drain's wait for finished calls that another executable, such as a canary that was rolled back, submitted
-// before it knew its hooks. If that one has a [Method.OnResult] hook for them and this one has none, the hook never runs.
-// It has no effect unless the instance is draining, and none on calls that follow a timer or a delayed call, so repeat it while the drain names one.
-func (k *Kernel) AbandonDeferredHooks(ctx context.Context) error {
-	return k.engine.Apply(ctx, (*protocol.Machine).AbandonDeferredHooks)
-}
-
 // CancelDrain makes a draining instance accept calls again.
 func (k *Kernel) CancelDrain(ctx context.Context) error {
 	return k.engine.Apply(ctx, (*protocol.Machine).CancelDrain)

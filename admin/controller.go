@@ -90,11 +90,6 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	} else if err := c.kernel.CheckRemovable(ctx); err != nil {
 		return adminapi.DrainResult{}, err
 	}
-	if request.AbandonDeferredHooks {
-		if err := c.kernel.AbandonDeferredHooks(ctx); err != nil {
-			return adminapi.DrainResult{}, err
-		}
-	}
 	waitCtx, cancel := context.WithTimeout(ctx, drainWait)
 	defer cancel()
 	drainOpenWork, drainAll := c.kernel.DrainAndAbandonFailedCalls, c.kernel.Drain

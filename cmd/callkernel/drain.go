@@ -42,8 +42,6 @@ It also deletes its idempotency keys, so the drain is refused while a repeated r
 	command.Flags().BoolVar(&flags.request.AbandonKeys, "abandon-keys", false, "drain although idempotency keys have not expired")
 	command.Flags().BoolVar(&flags.request.AbandonService, "abandon-service", false,
 		"drain for the removal of the whole service, with its shards, failed calls and keys; changes no lock")
-	command.Flags().BoolVar(&flags.request.AbandonDeferredHooks, "abandon-deferred-hooks", false,
-		"do not wait for OnResult hooks that only the executable which submitted a call may have")
 	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "how long to wait for the drain to complete")
 	return command
 }

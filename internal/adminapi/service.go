@@ -84,8 +84,6 @@ type DrainRequest struct {
 	AbandonKeys bool `json:"abandon_keys,omitzero"`
 	// AbandonService drains an instance that its service cannot do without. It implies AbandonFailed and AbandonKeys.
 	AbandonService bool `json:"abandon_service,omitzero"`
-	// AbandonDeferredHooks ends the wait for result hooks that only another executable may have.
-	AbandonDeferredHooks bool `json:"abandon_deferred_hooks,omitzero"`
 }
 
 // DrainResult is the progress of a drain.

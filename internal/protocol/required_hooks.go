@@ -54,6 +54,3 @@ func (m *Machine) decideDeferredHook(c *call) {
 	m.updateTimerEntry(c)
 	m.scheduleTask(&c.task)
 }
-
-// AbandonDeferredHooks has no effect, since no hook is deferred any more.
-func (m *Machine) AbandonDeferredHooks() error { return m.CheckAvailable() }
