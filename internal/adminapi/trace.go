@@ -166,7 +166,6 @@ func (t *tracer) findSubmittedCalls(ctx context.Context, run *Record) (calls []R
 		switch {
 		case reply.Error == nil:
 			calls = append(calls, reply.Result)
-		case reply.Error.Code == base.CodeInvalidArgument: // An earlier release gets no submitted compensations.
 		case reply.Error.Code != base.CodeUnknownCall:
 			err = fmt.Errorf("%s: %w", reply.Instance, reply.Error)
 		}

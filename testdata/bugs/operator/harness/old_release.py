@@ -14,14 +14,14 @@ def upgrade_all_nodes():
     init_services()
     return wait_until_healthy(60)
 
-def check_refusal(service, upgraded_count, node_count=3, release="0579392", after_refusal=lambda upgraded_names: {}):
+def check_refusal(service, upgraded_count, node_count=3, stop_signal=signal.SIGKILL, after_refusal=lambda upgraded_names: {}):
     """Upgrades only upgraded_count nodes of service under load, and then all nodes at once. after_refusal returns further violations."""
     start_outage("card", "the card is declined")
-    start_cluster({name: {"node_count": node_count if name == service else 3, "instances": 2} for name in ("booking", "payments")}, release)
+    start_cluster({name: {"node_count": node_count if name == service else 3, "instances": 2} for name in ("booking", "payments")}, "0579392")
     load = Load("booking", max_sleep_ms=3000)
     time.sleep(3)
     upgraded_names = list_nodes(service)[:upgraded_count]
-    stop_nodes(upgraded_names)
+    stop_nodes(upgraded_names, stop_signal)
     require_value(start_nodes(upgraded_names, "current"), "the upgraded nodes start")
     violations = {"no_upgrade_step": not wait_until(lambda: all(map(has_logged_upgrade_step, upgraded_names)), 15)}
     time.sleep(4)

@@ -8,4 +8,4 @@ def roll_back_and_back_up(upgraded_names):
     backup = execute_cli("backup", "--database", nodes[upgraded_names[0]].get_database_path("payments.0"), "backup.db", is_printed=True)
     return {"unhealthy_after_rollback": not is_healthy, "backup_failed": backup.returncode != 0}
 
-run_case(lambda: check_refusal("payments", 1, after_refusal=roll_back_and_back_up))
+run_case(lambda: check_refusal("payments", 1, stop_signal=signal.SIGTERM, after_refusal=roll_back_and_back_up))
