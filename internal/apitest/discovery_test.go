@@ -40,7 +40,7 @@ func TestServiceFromDNSScalesWithItsRows(t *testing.T) {
 	t.Cleanup(server.Close)
 	_, port, _ := net.SplitHostPort(kerneltest.ReserveAddress(t))
 	directory, err := callkernel.NewDirectoryWithServices(
-		[]callkernel.Service{{Name: "payments", Instances: 4, Keyed: true, DNS: "payments.test.:" + port}},
+		[]callkernel.Service{{Name: "payments", Instances: 4, Keyed: true, DNS: "payments.test.:" + port}, {Name: "booking", Replicas: 1}},
 		callkernel.Instance{Name: "booking-1", Service: "booking", Address: kerneltest.ReserveAddress(t)})
 	require.NoError(t, err)
 	authority, resolver := certstest.NewAuthority(t), dnsserver.NewResolver(server.GetAddress())

@@ -13,8 +13,6 @@ import (
 const (
 	// readerWaitTimeout bounds how long one checkpoint makes the writer wait for readers.
 	readerWaitTimeout = 10 * time.Millisecond
-	// The threshold divided by largeCommitDivisor is the size from which a commit is copied in the background.
-	largeCommitDivisor = 4
 	// walLimitFactor times the threshold is the WAL length at which new Views are paused, and to
 	// which a longer file is truncated. Below it the file is reused, since overwriting syncs faster
 	// than appending.
@@ -24,7 +22,7 @@ const (
 // ErrCheckpoint is in the chain of a checkpoint's fatal error, which leaves no commit in doubt.
 var ErrCheckpoint = errors.New("checkpoint")
 
-// checkpointer keeps the WAL bounded. The writer copies the frames itself, except after a large unreplicated commit.
+// checkpointer keeps the WAL bounded.
 //
 // The WAL restarts only at a moment when no reader uses it, which overlapping readers never offer by
 // themselves. So the writer waits briefly for short readers, and if the WAL still grows, new Views
@@ -32,14 +30,11 @@ var ErrCheckpoint = errors.New("checkpoint")
 // A reader that outlasts a pause lets the WAL grow until it ends.
 type checkpointer struct {
 	files fileSet
-	// replica is nil for a single copy.
+	// replica is nil for a file without a log.
 	replica *Replica
 	conn    *connection
 	readers *readerPool
 	layer   *pagefile.WriteLayer
-	// copier is nil until the first large commit, and hasLargeCommit is set until the WAL restarts.
-	copier                       *walCopier
-	canUseCopier, hasLargeCommit bool
 	// wake makes the writer call Maintain soon. It is safe for concurrent use, as are the two requests.
 	wake                        func()
 	isRequested, shouldTruncate atomic.Bool
@@ -78,7 +73,7 @@ func (c *checkpointer) rewriteWAL() error {
 }
 
 func (c *checkpointer) resetSchedule() {
-	c.walFrames, c.copiedFrames, c.hasLargeCommit = 0, -1, false
+	c.walFrames, c.copiedFrames = 0, -1
 	c.dueFrames, c.pauseFrames = c.thresholdFrames, walLimitFactor*c.thresholdFrames
 }
 
@@ -86,7 +81,6 @@ func (c *checkpointer) recordCommit(walFrames int) {
 	if c.walFrames == 0 || walFrames <= c.walFrames {
 		c.resetSchedule()
 	}
-	c.hasLargeCommit = c.hasLargeCommit || walFrames-c.walFrames > c.thresholdFrames/largeCommitDivisor
 	c.walFrames = walFrames
 }
 
@@ -115,17 +109,7 @@ func (c *checkpointer) isDue() bool {
 
 // maintain makes a checkpoint that is due. It returns only fatal errors.
 func (c *checkpointer) maintain() error {
-	isBelowLimit := c.walFrames < walLimitFactor*c.thresholdFrames
-	if c.copier.isRunning() && isBelowLimit {
-		return nil
-	}
-	wasBlocked, err := c.finishCopy()
-	if err != nil || !c.isDue() {
-		return err
-	}
-	// Any other value of dueFrames comes from a full disk or a blocked attempt.
-	if c.canUseCopier && c.hasLargeCommit && isBelowLimit && !wasBlocked && c.dueFrames == c.thresholdFrames &&
-		c.conn.CountUncopiedFrames() > c.thresholdFrames/largeCommitDivisor && c.startCopy() {
+	if !c.isDue() {
 		return nil
 	}
 	if c.walFrames >= c.pauseFrames && c.readers.hasMissedPause() {
@@ -135,47 +119,8 @@ func (c *checkpointer) maintain() error {
 	return c.checkpoint()
 }
 
-// startCopy reports false if the writer has to make the checkpoint, which then meets any lasting error itself.
-func (c *checkpointer) startCopy() bool {
-	if c.copier == nil {
-		c.copier, _ = openWALCopier(c.files, c.layer.Expected)
-	}
-	if c.copier == nil || !c.conn.HasRetained(sqlite.CheckpointLock) {
-		return false
-	}
-	c.copier.start(c.files.scheduler, c.walFrames, c.requestMaintenance)
-	return true
-}
-
-// finishCopy waits for the background copy, if there is one. It returns only fatal errors.
-func (c *checkpointer) finishCopy() (wasBlocked bool, err error) {
-	if c.copier == nil || !c.copier.isStarted {
-		return false, nil
-	}
-	wasBlocked, err = c.copier.wait()
-	c.stats.Syncs, c.copier.layer.SyncCount = c.stats.Syncs+c.copier.layer.SyncCount, 0
-	if err != nil && !isRecoverable(getStorageCode(err)) {
-		return true, fmt.Errorf("%w: %w", ErrCheckpoint, err)
-	}
-	if !wasBlocked && c.walFrames < c.thresholdFrames { // A commit has restarted the WAL.
-		c.stats.Checkpoints++
-	}
-	return wasBlocked, nil
-}
-
-func (c *checkpointer) closeCopier() error {
-	if c.copier == nil {
-		return nil
-	}
-	_, err := c.finishCopy()
-	return errors.Join(err, c.copier.conn.close())
-}
-
 // checkpoint makes one attempt on the writer and schedules the next. It returns only fatal errors.
 func (c *checkpointer) checkpoint() error {
-	if _, err := c.finishCopy(); err != nil {
-		return err
-	}
 	mode := sqlite.RestartWAL
 	if c.shouldTruncate.Swap(false) {
 		mode = sqlite.TruncateWAL

@@ -122,7 +122,6 @@ func TestEveryCommitSurvivesPowerLossOnSystemFiles(t *testing.T) {
 	for db.GetStats().Checkpoints < checkpointCount {
 		recorder.commitItem(db)
 	}
-	require.NotNil(t, db.checkpointer.copier)
 	require.NoError(t, db.Close())
 
 	require.Greater(t, int64(len(recorder.images)), recorder.commitCount.Load())

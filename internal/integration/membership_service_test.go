@@ -129,7 +129,11 @@ func (s *ledgerService) listNodesIn(directory *callkernel.Directory, indexes ...
 			entries = append(entries, callkernel.Instance{Name: config.Name, Service: "ledger", Address: config.ListenAddress})
 		}
 	}
-	require.NoError(s.t, directory.ReplaceWithServices([]callkernel.Service{s.settings}, entries...))
+	services := []callkernel.Service{s.settings}
+	if len(s.otherEntries) == 1 {
+		services = append(services, callkernel.Service{Name: s.otherEntries[0].Service, Replicas: 1})
+	}
+	require.NoError(s.t, directory.ReplaceWithServices(services, entries...))
 }
 
 func (s *ledgerService) startNodes(indexes ...int) {

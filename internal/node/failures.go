@@ -48,7 +48,7 @@ func (n *Node) getReplicaFailure(name string) error {
 	if err := n.statuses[name].Err; err != nil && base.GetCode(err) != base.CodeDiskFull {
 		return err
 	}
-	return n.conversionErr
+	return nil
 }
 
 // handleEngineStop decides when the node runs an instance again, whose engine has stopped with cause.
@@ -82,7 +82,7 @@ func (n *Node) scheduleReopen(stopped *instance, cause error) {
 	if stopped.lastFailureTime = now; base.GetCode(cause) == base.CodeCorrupt {
 		stopped.failureCount++
 	}
-	canRepair := n.isReplicated() && isRepairable(cause) && stopped.failureCount <= maxCorruptEngines
+	canRepair := isRepairable(cause) && stopped.failureCount <= maxCorruptEngines
 	switch {
 	case canRepair && n.isLeaving && base.GetCode(cause) == base.CodeCorrupt:
 		// The next start gets a snapshot. An operator who followed cause and restored a backup would lose commits.

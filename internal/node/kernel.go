@@ -140,14 +140,9 @@ func (k *Kernel) isStoppedBy(ctx context.Context, current *engine.Engine, err er
 	if base.GetCode(err) != base.CodeCorrupt || current.IsStoppedBy(err) {
 		return current.IsStoppedBy(err)
 	}
-	k.Node.mutex.Lock()
-	isReplicated := k.Node.isReplicated()
-	k.Node.mutex.Unlock()
-	if isReplicated {
-		stopCtx, cancel := base.WithTimeout(ctx, k.Node.scheduler, damageStopTimeout)
-		defer cancel()
-		_ = current.WaitUntilStopped(stopCtx) // The result shows whether it has.
-	}
+	stopCtx, cancel := base.WithTimeout(ctx, k.Node.scheduler, damageStopTimeout)
+	defer cancel()
+	_ = current.WaitUntilStopped(stopCtx) // The result shows whether it has.
 	return current.IsStoppedBy(err)
 }
 

@@ -44,7 +44,7 @@ func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ erro
 
 func (n *Node) restoreGroups() {
 	files := &n.formation.files
-	if n.replicas == nil || n.isConverting {
+	if n.replicas == nil {
 		return
 	}
 	for _, name := range files.listInstances() {

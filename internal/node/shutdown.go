@@ -143,10 +143,11 @@ func (n *Node) close() error {
 }
 
 func (n *Node) releaseResources() error {
-	n.update(func() { n.isLeaving = true })
-	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.isConverting }) // The context cannot end.
-	n.update(n.endLifetime)
-	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask }) // The same.
+	n.update(func() {
+		n.isLeaving = true
+		n.endLifetime()
+	})
+	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask }) // The context cannot end.
 	n.unsubscribe()
 	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
 	if n.replicas != nil {

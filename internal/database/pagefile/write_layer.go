@@ -118,9 +118,6 @@ func (l *WriteLayer) FinishClose() error {
 	return l.database.Sync()
 }
 
-// SyncDatabase syncs what a partial checkpoint has written.
-func (l *WriteLayer) SyncDatabase() error { return l.database.Sync() }
-
 // GetCommitBytes returns the size of what the latest commit appended to the WAL.
 func (l *WriteLayer) GetCommitBytes() int64 { return l.wal.commitBytes }
 

@@ -56,8 +56,6 @@ type Options struct {
 	Hooks base.FileHooks
 	// RetainedLocks are kept from their first use until Close.
 	RetainedLocks IndexLocks
-	// BorrowedLocks are retained by another connection, which does not use them while this one does.
-	BorrowedLocks IndexLocks
 	// Sleep waits between the attempts to get a lock.
 	Sleep func(time.Duration)
 	// Simulation is optional.

@@ -18,10 +18,8 @@ func (c *Conn) CanCheckpoint() bool {
 // CheckpointMode says what a complete checkpoint does with the WAL.
 type CheckpointMode int32
 
-// PassiveCopy takes no write lock, and stops without an error at a frame that a reader still needs.
 // RestartWAL lets the next commit overwrite the WAL from its start, and TruncateWAL empties the file.
 const (
-	PassiveCopy CheckpointMode = sqlite3.SQLITE_CHECKPOINT_PASSIVE
 	RestartWAL  CheckpointMode = sqlite3.SQLITE_CHECKPOINT_RESTART
 	TruncateWAL CheckpointMode = sqlite3.SQLITE_CHECKPOINT_TRUNCATE
 )

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
 
@@ -51,9 +50,7 @@ func replayLog(environment base.Environment) error {
 	if err := replication.ReplayLog(environment, DatabasePath+".replicas", "", DatabasePath); !errors.Is(err, replication.ErrNotSoleVoter) {
 		return err
 	}
-	if err := database.Adopt(DatabasePath, environment); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
+	_ = database.Adopt(DatabasePath, environment) // The file can be missing or unfinished. Opening it reports any other error.
 	return nil
 }
 
