@@ -18,7 +18,9 @@ The prefix ends with the last effect that stands. Everything in it is replayed, 
 
 ## Details
 
-- **A received signal** keeps the decisions before it, but is no reason to refuse. It is an input, and nothing outside depends on the undone step through it.
+- **A received signal** keeps the decisions before it, but is no reason to refuse. A refusal would stop each booking that waits for an approval between its hold and its last step.
+  My first guess was that nothing depends on a signal. Generated program 625 showed otherwise: a repeated hold selected another branch, and the signal, which can report a payment, stayed on the first.
+  So such a signal has `MustReplay`, and a re-drive that leaves it out is suspended before its first new effect.
 - **A call outside steps** after an error or a timeout counts as an effect. The prototype stored a new kind of step for it. b445def9 would have ignored that, and would have retried the error
   in a re-drive before the format gate. The flag that b445def9 already reads serves both.
 - **A deferred child** is called again in a later attempt than the steps that follow it in the handler. With a new sequence number it seemed to follow a repeated hold, which would have refused
