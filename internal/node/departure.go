@@ -161,7 +161,7 @@ func (d departure) assessEvacuation(status replication.Status) (need replicaNeed
 		if !d.isStaying(m.Node) || !d.holdsVotingCopy(m.Node, status) {
 			continue
 		}
-		if other := d.running[m.Node]; other.report.RecordDigest == 0 || own.State == membership.Leaving && other.knownOwnVersion >= own.Version {
+		if other := d.running[m.Node]; own.State == membership.Leaving && other.knownOwnVersion >= own.Version {
 			copyCount++
 		} else {
 			isUninformed = true
@@ -185,11 +185,9 @@ func (d departure) assessEvacuation(status replication.Status) (need replicaNeed
 // awaitsDemotion reports whether the group can be expected to give up this node's vote.
 func (d departure) awaitsDemotion(status replication.Status) bool {
 	moving := d.getInstance(status.Instance)
-	switch leader, elapsed := d.running[status.Leader], d.getTime()-max(d.departureTime, moving.graceEndTime); {
+	switch elapsed := d.getTime() - max(d.departureTime, moving.graceEndTime); {
 	case moving.grace == graceRunning:
 		return true
-	case leader != nil && leader.report.RecordDigest == 0: // It is of an older release.
-		return false
 	case d.hasTooFewNodes() && (!d.isRemoved() || d.getService().DNS != "" && elapsed >= d.scaleTimeout(removalTimeout)):
 		return false
 	default:

@@ -61,7 +61,7 @@ func (n *Node) updateReadiness() string {
 	for _, m := range others {
 		unreplaced = cmp.Or(unreplaced, m.report.Unreplaced)
 	}
-	if unreplaced != "" && !n.hasSingleCopyPeer() {
+	if unreplaced != "" {
 		outage, isLasting = cmp.Or(outage, fmt.Sprintf("instance %s lacks a copy", unreplaced)), true
 	}
 	isReportedElsewhere := slices.ContainsFunc(others, func(m *member) bool {
@@ -100,13 +100,6 @@ func (n *Node) findDegradedInstances() (degraded, unreplaced string) {
 	return degraded, unreplaced
 }
 
-// hasSingleCopyPeer reports whether the other node of a service of two runs a release that keeps single copies there. This node
-// gets its second copies only once that one is upgraded, so a rollout must not wait for them.
-func (n *Node) hasSingleCopyPeer() bool {
-	return n.record.Deployment == 0 && n.getReplicaCount() == 2 &&
-		slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return m.report.RecordDigest == 0 })
-}
-
 func (n *Node) explainOwnReplicas() string {
 	self, hasBeenReady := n.options.Self.Name, n.health.report.HasBeenReady
 	if n.usesLocks && n.awaitsFirstLock() {
@@ -118,7 +111,7 @@ func (n *Node) explainOwnReplicas() string {
 	if own := n.instances[self]; (n.isPinned() || n.replicas == nil) && (own == nil || !own.isReady()) {
 		return fmt.Sprintf("instance %s has not started", self)
 	}
-	if n.replicas == nil || n.awaitsInit() || n.hasSingleCopyPeer() {
+	if n.replicas == nil || n.awaitsInit() {
 		return ""
 	}
 	if !n.isMember() {
@@ -141,7 +134,7 @@ func (n *Node) explainOwnReplicas() string {
 }
 
 func (n *Node) explainOutage(others []*member) string {
-	if n.replicas == nil || n.awaitsInit() || n.hasSingleCopyPeer() {
+	if n.replicas == nil || n.awaitsInit() {
 		return ""
 	}
 	if outdated := n.explainOutdatedNodes(); outdated != "" {

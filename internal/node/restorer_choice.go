@@ -8,7 +8,7 @@ import (
 )
 
 // chooseRestorer returns the node with the latest file of instance, or "". The candidates are others, and this node if hasOwnFile. The
-// names decide between equal files, and alone if one version is unknown, since a node of an earlier release decides so.
+// names decide between equal files, and alone if one version is unknown.
 func (n *Node) chooseRestorer(instance string, hasOwnFile bool, others []*member) string {
 	type candidate struct {
 		node    string

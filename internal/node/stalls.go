@@ -108,7 +108,7 @@ func (n *Node) hasOtherBuild(running *instance) bool {
 	return slices.ContainsFunc(n.statuses[running.name].Members, func(replica replication.MemberStatus) bool {
 		m := n.members.byName[replica.Node]
 		return m != nil && replica.IsResponding && m.report.IsMovable && !m.report.IsLeaving && m.report.isOtherBuild(n.build) &&
-			(m.report.SchemaVersion == nil || *m.report.SchemaVersion >= running.schemaVersion)
+			m.report.SchemaVersion >= running.schemaVersion
 	})
 }
 

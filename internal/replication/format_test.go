@@ -86,12 +86,12 @@ func buildLinkedLogFile(fileID, checksum uint64, batches [][]byte) (content []by
 }
 
 // listSampleMessages has every kind of message.
-func listSampleMessages(version uint64) []message {
+func listSampleMessages() []message {
 	appendMessage := newRaftMessage(raftFields{messageType: raftpb.MsgApp, term: 3, logTerm: 2, index: 5, commit: 5})
 	appendMessage.Entries = listSampleEntries()
 	silences, starts := []silence{{"c", 2e9, true}}, startTable{{"b", start{3, 0x9999}}}
 	messages := []message{
-		{Kind: kindHello, Hello: hello{Version: version, Service: "payments", ProcessID: 0x7777}},
+		{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: "payments", ProcessID: 0x7777}},
 		{Kind: kindPing, PingedAt: 7}, {Kind: kindPong, PingedAt: 7},
 		{Kind: kindRaft, Raft: appendMessage},
 		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgAppResp, term: 3, index: 9, rejectHint: 4, isRejected: true})},
@@ -113,7 +113,6 @@ func listSampleMessages(version uint64) []message {
 	}
 	messages = append(messages, message{Kind: kindQuiescent})
 	for index := range messages {
-		messages[index].Version = version
 		if m := &messages[index]; m.belongsToGroup() {
 			m.Instance, m.Lineage, m.Start, m.SoleVoterIndex, m.GrowthID = "kept", 0x2222, start{2, 0x3333}, 1, 0x8888
 		}
@@ -230,20 +229,18 @@ func TestBatchesEndWithABlock(t *testing.T) {
 }
 
 func TestMessageFixturesDecode(t *testing.T) {
-	for version := uint64(oldestProtocolVersion); version <= protocolVersion; version++ {
-		var current [][]byte
-		for _, m := range listSampleMessages(version) {
-			current = append(current, encodeMessage(&m))
-		}
-		stored := readFixture(t, "messages", version, current)
-		assert.Equal(t, stored, current, "the format has changed without a new protocolVersion")
-		for index, expected := range listSampleMessages(version) {
-			var decoded message
-			decoder := binenc.NewDecoder(stored[index])
-			require.NoError(t, decodeMessage(&decoder, &decoded, version))
-			assert.True(t, proto.Equal(expected.Raft, decoded.Raft))
-			assert.Equal(t, stored[index], encodeMessage(&decoded))
-		}
+	var current [][]byte
+	for _, m := range listSampleMessages() {
+		current = append(current, encodeMessage(&m))
+	}
+	stored := readFixture(t, "messages", protocolVersion, current)
+	assert.Equal(t, stored, current, "the format has changed without a new protocolVersion")
+	for index, expected := range listSampleMessages() {
+		var decoded message
+		decoder := binenc.NewDecoder(stored[index])
+		require.NoError(t, decodeMessage(&decoder, &decoded))
+		assert.True(t, proto.Equal(expected.Raft, decoded.Raft))
+		assert.Equal(t, stored[index], encodeMessage(&decoded))
 	}
 }
 

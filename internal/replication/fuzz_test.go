@@ -33,19 +33,19 @@ func FuzzLogRecords(f *testing.F) {
 }
 
 func FuzzFrames(f *testing.F) {
-	for _, m := range listSampleMessages(protocolVersion) {
+	for _, m := range listSampleMessages() {
 		f.Add(encodeMessage(&m))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var first, second message
 		decoder := binenc.NewDecoder(frame)
-		if err := decodeMessage(&decoder, &first, protocolVersion); err != nil {
+		if err := decodeMessage(&decoder, &first); err != nil {
 			assert.Equal(t, base.CodeMalformedFrame, base.GetCode(err))
 			return
 		}
 		encoded := encodeMessage(&first)
 		decoder = binenc.NewDecoder(encoded)
-		require.NoError(t, decodeMessage(&decoder, &second, protocolVersion))
+		require.NoError(t, decodeMessage(&decoder, &second))
 		assert.Equal(t, encoded, encodeMessage(&second))
 	})
 }

@@ -7,9 +7,7 @@ import (
 
 func (n *Node) sendHellos(l *link) {
 	encoder := binenc.NewEncoder(nil)
-	for version := uint64(oldestProtocolVersion); version <= protocolVersion; version++ {
-		codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: version, Service: n.options.Service, ProcessID: n.processID}})
-	}
+	codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: n.options.Service, ProcessID: n.processID}})
 	l.conn.Send(encoder.Buffer())
 }
 
@@ -36,21 +34,21 @@ func (n *Node) handleFirstFrame(l *link, frame []byte) error {
 	return err
 }
 
-// decodeHello returns the last hello in frame that has a supported version.
+// decodeHello returns the hello of protocolVersion in frame.
 func (n *Node) decodeHello(frame []byte) (accepted hello, err error) {
 	var m message
 	for decoder := binenc.NewFrameDecoder(frame); len(decoder.Buffer()) > 0 && m.Hello.Version < protocolVersion; {
-		if err := decodeMessage(&decoder, &m, oldestProtocolVersion); err != nil {
+		if err := decodeMessage(&decoder, &m); err != nil {
 			return hello{}, err
 		}
-		if oldestProtocolVersion <= m.Hello.Version && m.Hello.Version <= protocolVersion {
+		if m.Hello.Version == protocolVersion {
 			accepted = m.Hello
 		}
 	}
 	switch {
 	case accepted.Version == 0:
-		return hello{}, base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has versions %d to %d; %s",
-			m.Hello.Version, oldestProtocolVersion, protocolVersion, base.UpgradeStep)
+		return hello{}, base.Errorf(base.CodeUnsupportedVersion, "it has replication version %d, and this build has version %d; %s",
+			m.Hello.Version, protocolVersion, base.UpgradeStep)
 	case accepted.Service != n.options.Service || accepted.ProcessID == 0:
 		return hello{}, base.Errorf(base.CodePermissionDenied, "it belongs to service %q, not to %q", accepted.Service, n.options.Service)
 	}
@@ -70,9 +68,6 @@ func (n *Node) handleHello(l *link, received hello) {
 	}
 	if p.inbound != nil && (!l.conn.IsOutbound() || p.inbound.processID != received.ProcessID) {
 		n.closeLink(p.inbound)
-	}
-	if p.version != received.Version {
-		p.version, p.frame = received.Version, nil
 	}
 	wasConnected := p.isConnected()
 	l.processID, p.heardAt, p.hasExited = received.ProcessID, n.clock, false

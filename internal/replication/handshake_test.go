@@ -22,15 +22,15 @@ func (*recordingConn) IsOutbound() bool    { return false }
 func (c *recordingConn) Send(frame []byte) { c.frames = append(c.frames, slices.Clone(frame)) }
 func (c *recordingConn) Close()            { c.isClosed = true }
 
-func TestHighestCommonProtocolVersionIsUsed(t *testing.T) {
+func TestPeerMustOfferTheProtocolVersion(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		offered  []uint64
-		expected uint64
+		offered    []uint64
+		isAccepted bool
 	}{
-		"b70e4a4":       {[]uint64{1}, 0},
-		"b445def9":      {[]uint64{1, 2}, 2},
-		"a later build": {[]uint64{2, 3}, 2},
-		"none":          {[]uint64{3}, 0},
+		"b70e4a4":       {[]uint64{1}, false},
+		"b445def9":      {[]uint64{1, 2}, true},
+		"a later build": {[]uint64{2, 3}, true},
+		"none":          {[]uint64{3}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, err := openLog(t, nil, nil)
@@ -44,8 +44,8 @@ func TestHighestCommonProtocolVersionIsUsed(t *testing.T) {
 			handler.HandleFrame(conn, frame)
 			node.mutex.Lock()
 			defer node.mutex.Unlock()
-			assert.Equal(t, testCase.expected, node.findPeer("b").version)
-			assert.Equal(t, testCase.expected == 0, conn.isClosed)
+			assert.Equal(t, testCase.isAccepted, node.findPeer("b").isConnected())
+			assert.Equal(t, !testCase.isAccepted, conn.isClosed)
 		})
 	}
 }

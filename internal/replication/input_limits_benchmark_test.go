@@ -35,13 +35,13 @@ func BenchmarkInputLimits(b *testing.B) {
 	const peerCount, frameBytes = 64, 12 << 20
 	for name, buildFrames := range map[string]func() [][]byte{
 		"ReplicationEntries": func() [][]byte {
-			return [][]byte{encodeHello(protocolVersion), encodeAppend(protocolVersion, frameBytes/3, false, nil)}
+			return [][]byte{encodeHello(protocolVersion), encodeAppend(frameBytes/3, false, nil)}
 		},
 		"ReplicationFirstFrame": func() [][]byte {
-			return [][]byte{append(encodeHello(oldestProtocolVersion-1), encodeAppend(oldestProtocolVersion, frameBytes/3, false, nil)...)}
+			return [][]byte{append(encodeHello(protocolVersion-1), encodeAppend(frameBytes/3, false, nil)...)}
 		},
 		"ReplicationConfiguration": func() [][]byte {
-			return [][]byte{encodeHello(protocolVersion), encodeAppend(protocolVersion, 1, true, bytes.Repeat([]byte(emptyChange), frameBytes/2))}
+			return [][]byte{encodeHello(protocolVersion), encodeAppend(1, true, bytes.Repeat([]byte(emptyChange), frameBytes/2))}
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

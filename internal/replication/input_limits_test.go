@@ -47,10 +47,10 @@ func TestFrameWithTooManyEntriesIsRefused(t *testing.T) {
 }
 
 // encodeAppend returns a message with entryCount entries, each with data.
-func encodeAppend(version uint64, entryCount int, hasConfiguration bool, data []byte) []byte {
+func encodeAppend(entryCount int, hasConfiguration bool, data []byte) []byte {
 	raftMessage, entry := newRaftMessage(raftFields{messageType: raftpb.MsgApp, term: 1}), newEntry(position{Term: 1, Index: 1}, hasConfiguration, data)
 	raftMessage.Entries = slices.Repeat([]*raftpb.Entry{entry}, entryCount)
-	return encodeMessage(&message{Kind: kindRaft, Version: version, Instance: "payments.0", Raft: raftMessage})
+	return encodeMessage(&message{Kind: kindRaft, Instance: "payments.0", Raft: raftMessage})
 }
 
 func encodeHello(version uint64) []byte {
@@ -61,7 +61,7 @@ func encodeHello(version uint64) []byte {
 const emptyChange = "\x12\x00"
 
 func TestFirstFrameWithTooManyEntriesIsRefused(t *testing.T) {
-	frame := append(encodeHello(oldestProtocolVersion-1), encodeAppend(oldestProtocolVersion, 200_000, false, nil)...)
+	frame := append(encodeHello(protocolVersion-1), encodeAppend(200_000, false, nil)...)
 	require.ErrorContains(t, new(Node).handleFirstFrame(nil, frame), "with a list of 200000 elements")
 }
 

@@ -98,7 +98,7 @@ func (n *Node) handleMessages(l *link, frame []byte) error {
 	var pingedAt time.Duration
 	isQuiescent := false
 	for n.decoder = binenc.NewFrameDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {
-		if err := decodeMessage(&n.decoder, m, p.version); err != nil {
+		if err := decodeMessage(&n.decoder, m); err != nil {
 			return err
 		}
 		switch n.noteMessage(m); {
