@@ -80,7 +80,7 @@ func main() {
 		log.Fatal(err)
 	}
 	config := callkernel.NodeConfig{
-		Name: *name, DataDirectory: "data/" + *name, Directory: directory, Setup: service.setUpInstance, Insecure: true,
+		Name: *name, DataDirectory: "data/" + *name, Directory: directory, Setup: service.setUpInstance, Insecure: true, Development: true,
 	}
 	if service.editConfig != nil {
 		service.editConfig(&config)

@@ -198,14 +198,14 @@ func main() {
 	}
 	if *usesOpenNode {
 		node, err := ck.OpenNode(ctx, ck.NodeConfig{
-			Name: *name, DataDirectory: dataDirectory, Directory: directory, Setup: setUpInstance, Insecure: true, SchemaVersion: *schemaVersion,
+			Name: *name, DataDirectory: dataDirectory, Directory: directory, Setup: setUpInstance, Insecure: true, Development: true, SchemaVersion: *schemaVersion,
 		})
 		exitOnError("OpenNode", err)
 		_, err = admin.StartNode(node, admin.Options{AllowAnonymous: true, Metrics: callkernelprom.NewNodeHandler(node)})
 		exitOnError("StartNode", err)
 		process, listKernels = node, node.ListKernels
 	} else {
-		k, err := ck.Open(ctx, ck.Config{Instance: *name, Path: dataDirectory + "/" + *name + ".db", Directory: directory, Insecure: true})
+		k, err := ck.Open(ctx, ck.Config{Instance: *name, Path: dataDirectory + "/" + *name + ".db", Directory: directory, Insecure: true, Development: true})
 		exitOnError("Open", err)
 		_, err = admin.Start(k, admin.Options{AllowAnonymous: true, Metrics: callkernelprom.NewHandler(k)})
 		exitOnError("admin.Start", err)

@@ -49,7 +49,7 @@ func main() {
 		log.Fatal(err)
 	}
 	node, err := callkernel.OpenNode(context.Background(), callkernel.NodeConfig{
-		Name: *name, DataDirectory: "data/" + *name, Directory: directory, Insecure: true, SchemaVersion: *release,
+		Name: *name, DataDirectory: "data/" + *name, Directory: directory, Insecure: true, Development: true, SchemaVersion: *release,
 		Setup: func(ctx context.Context, k *callkernel.Kernel) error {
 			if *release == 1 {
 				return nil

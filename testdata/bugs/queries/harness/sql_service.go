@@ -72,7 +72,7 @@ func main() {
 	directory, err := callkernel.NewDirectory(callkernel.Instance{Name: "shop-1", Service: "shop", Address: listener.Addr().String()})
 	exitOnError(err)
 	exitOnError(listener.Close())
-	k, err := callkernel.Open(ctx, callkernel.Config{Instance: "shop-1", Path: os.Args[1], Directory: directory, Insecure: true})
+	k, err := callkernel.Open(ctx, callkernel.Config{Instance: "shop-1", Path: os.Args[1], Directory: directory, Insecure: true, Development: true})
 	exitOnError(err)
 	exitOnError(k.Start(ctx))
 	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {

@@ -26,7 +26,7 @@ func main() {
 		log.Fatal(err)
 	}
 	node, err := callkernel.OpenNode(context.Background(), callkernel.NodeConfig{
-		Name: *name, DataDirectory: *name, Directory: directory, Insecure: true,
+		Name: *name, DataDirectory: *name, Directory: directory, Insecure: true, Development: true,
 		Setup: func(_ context.Context, k *callkernel.Kernel) error {
 			reserve.HandleTx(k, func(context.Context, *callkernel.Tx, string) (string, error) { return k.Instance().Name, nil })
 			err := os.WriteFile(k.Instance().Name+"-on-"+*name, nil, 0o600)

@@ -16,6 +16,7 @@ if [ -n "$revision" ]; then
 fi
 cd "$build_directory/program"
 cp "$checkout/go.sum" .
+grep -q Development "$checkout/config.go" || sed -i -E 's/, Development: [^,}]*//' ./*.go # Earlier releases lack the field.
 sed 's|^module .*|module program|' "$checkout/go.mod" >go.mod
 go mod edit -require github.com/gulmarfreight/callkernel@v0.0.0 -replace "github.com/gulmarfreight/callkernel=$checkout"
 go build -mod=mod -ldflags "${LINKER_FLAGS:-}" "${build_flags[@]}" -o "$output" ./*.go

@@ -37,7 +37,7 @@ func main() {
 	ctx, isControl := context.Background(), os.Getenv("CONTROL") == "1"
 	directory, err := callkernel.LoadDirectory("directory.yaml")
 	exitOnError(err)
-	k, err := callkernel.Open(ctx, callkernel.Config{Instance: "payments-1", Path: "payments-1.db", Directory: directory, Insecure: true, Retention: time.Second})
+	k, err := callkernel.Open(ctx, callkernel.Config{Instance: "payments-1", Path: "payments-1.db", Directory: directory, Insecure: true, Development: true, Retention: time.Second})
 	exitOnError(err)
 	charge.HandleTx(k, func(context.Context, *callkernel.Tx, string) (string, error) { return "charged", nil })
 	exitOnError(k.Start(ctx))

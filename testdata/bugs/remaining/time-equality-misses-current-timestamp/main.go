@@ -23,7 +23,7 @@ func main() {
 	ctx, isControl := context.Background(), os.Getenv("CONTROL") == "1"
 	directory, err := callkernel.LoadDirectory("directory.yaml")
 	exitOnError(err)
-	k, err := callkernel.Open(ctx, callkernel.Config{Instance: "payments-1", Path: "payments-1.db", Directory: directory, Insecure: true})
+	k, err := callkernel.Open(ctx, callkernel.Config{Instance: "payments-1", Path: "payments-1.db", Directory: directory, Insecure: true, Development: true})
 	exitOnError(err)
 	exitOnError(k.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 		_, err := tx.ExecContext(ctx, "CREATE TABLE orders (created_at DATETIME DEFAULT CURRENT_TIMESTAMP); INSERT INTO orders DEFAULT VALUES")

@@ -56,6 +56,6 @@ func main() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
 	defer cancel()
-	config := callkernel.Config{Instance: "payments-1", Path: *path, Directory: directory, Insecure: true}
+	config := callkernel.Config{Instance: "payments-1", Path: *path, Directory: directory, Insecure: true, Development: true}
 	log.Print("runTransactions: ", runTransactions(ctx, config, *startsFirst))
 }

@@ -46,7 +46,7 @@ func submitOrder[Order any](order Order) {
 	directory, err := callkernel.LoadDirectory("directory.yaml")
 	exitOnError(err)
 	node, err := callkernel.OpenNode(ctx, callkernel.NodeConfig{
-		Name: "payments-1", DataDirectory: "data", Directory: directory, Insecure: true, Retention: time.Second,
+		Name: "payments-1", DataDirectory: "data", Directory: directory, Insecure: true, Development: true, Retention: time.Second,
 		Setup: func(_ context.Context, k *callkernel.Kernel) error {
 			method.HandleTx(k, func(context.Context, *callkernel.Tx, Order) (string, error) { return "ordered", nil })
 			return nil

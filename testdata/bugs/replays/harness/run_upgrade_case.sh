@@ -14,11 +14,12 @@ for release in 1 2 3; do
 	source_directory=$checkout
 	[[ $release == 1 ]] && source_directory=$scratch_directory/old_source
 	cp "$harness_directory/main.go" "$case_directory/scenario.go" "$source_directory/go.sum" . || exit 3
+	grep -q Development "$source_directory/config.go" || sed -i -E 's/, Development: [^,}]*//' ./*.go # Earlier releases lack the field.
 	sed 's|^module .*|module workflownode|' "$source_directory/go.mod" >go.mod
 	go mod edit -require github.com/gulmarfreight/callkernel@v0.0.0 -replace "github.com/gulmarfreight/callkernel=$source_directory" || exit 3
 	go build -mod=mod -ldflags "-X main.release=$release" -o "workflownode-$release" main.go scenario.go || exit 3
 done
-[[ ${OLD_REVISION:-} == b445def9 ]] || export OLD_RELEASES=1
+if [[ ${OLD_REVISION:-} == b445def9 ]]; then export REQUIRE_INIT=1; else export OLD_RELEASES=1; fi
 PYTHONPATH=$harness_directory python3 -B "$case_directory/drive.py"
 case $? in
 0) exit 0 ;;

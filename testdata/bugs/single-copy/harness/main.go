@@ -220,7 +220,7 @@ func main() {
 	var shutDown func(context.Context) error
 	if *usesNode {
 		node, err := callkernel.OpenNode(ctx, callkernel.NodeConfig{
-			Name: *name, DataDirectory: *dataDirectory, Directory: directory, Setup: setUpInstance, Insecure: true,
+			Name: *name, DataDirectory: *dataDirectory, Directory: directory, Setup: setUpInstance, Insecure: true, Development: true,
 			Retention: *retention, IdempotencyKeyRetention: *keyRetention,
 		})
 		if err != nil {
@@ -229,7 +229,7 @@ func main() {
 		process, shutDown, listKernels = node, node.ShutdownForRestart, node.ListKernels
 	} else {
 		k, err := callkernel.Open(ctx, callkernel.Config{
-			Instance: *name, Path: *dataDirectory + "/" + *name + ".db", Directory: directory, Insecure: true,
+			Instance: *name, Path: *dataDirectory + "/" + *name + ".db", Directory: directory, Insecure: true, Development: true,
 			Retention: *retention, IdempotencyKeyRetention: *keyRetention,
 		})
 		if err != nil {

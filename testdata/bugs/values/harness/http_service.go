@@ -60,14 +60,16 @@ func main() {
 	directory, err := callkernel.LoadDirectory("directory.yaml")
 	exitOnError(err)
 	node, err := callkernel.OpenNode(context.Background(), callkernel.NodeConfig{
-		Name: os.Args[1], DataDirectory: os.Args[1], Directory: directory, Insecure: true, Setup: setUpInstance,
+		Name: os.Args[1], DataDirectory: os.Args[1], Directory: directory, Insecure: true, Development: true, Setup: setUpInstance,
 	})
 	exitOnError(err)
 	handler, err := callkernelhttp.NewHandler(node, callkernelhttp.Options{AllowAnonymous: true},
 		callkernelhttp.ExposeMethod(book, nil), callkernelhttp.ExposeMethod(approve, nil), callkernelhttp.ExposeSignal(approval))
 	exitOnError(err)
 	http.Handle("/", handler)
-	http.HandleFunc("/kernel_count", func(writer http.ResponseWriter, _ *http.Request) { json.NewEncoder(writer).Encode(len(node.ListKernels())) })
+	http.HandleFunc("/kernel_count", func(writer http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(writer).Encode(len(node.ListKernels()))
+	})
 	exitOnError(http.ListenAndServe(os.Args[2], nil))
 }
 
