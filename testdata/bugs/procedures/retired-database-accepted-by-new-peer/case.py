@@ -7,8 +7,6 @@ def run_retirement():
     require_value(start_nodes([name for name in nodes if IS_CONTROL or name != "payments-1"]), "the nodes start")
     if IS_CONTROL:
         wait_for_final_state("booking.0", make_call("booking.0", "payments.hold", {"token": "probe"}))
-    else:  # The new databases would wait for payments-1.
-        [execute_cli("init", service, "--force", "--timeout", "20s").check_returncode() for service in ("booking", "front")]
     call_id = make_call("front-1", "booking.flow", {"token": "booking", "steps": [
         {"kind": "sleep", "name": "pickup", "duration_ms": 3000}, build_child_step("charge", "payments.charge", "deposit")]})
     require_value(wait_until(lambda: get_status("front-1", call_id)["state"] == "running", 20), "the call runs")

@@ -18,7 +18,6 @@ def run_retirement():
     for instance in instances:
         restore_backup("empty.db", "payments-1", instance)
     require_value(start_nodes(list_nodes("payments")), "the successors start")
-    execute_cli("init", "payments", "--force", "--timeout", "20s").check_returncode()  # The successors would wait for front-1.
     steps = [{"kind": "sleep", "name": "wait", "duration_ms": 8000}]
     call_ids = send_to_instance("booking-1", "call", method="payments.flow", requests=[{"token": f"flow/{index}", "steps": steps} for index in range(40)])
     count_states = lambda: dict(collections.Counter(get_status("booking-1", call_id)["state"] for call_id in call_ids))

@@ -28,15 +28,16 @@ def pause_in_joint_configuration(init_thread):
         time.sleep(0.001)
 
 
-set_up_environment()
+set_up_environment(), require_init()
 write_directory([build_dns_service("payments", INSTANCE_COUNT)])
 for _ in range(ATTEMPT_COUNT):
     create_pods(names)
-    init_thread = start_thread(lambda: execute_cli("init", "payments", "--timeout", "60s", certificate="services/payments"))
+    init_thread = start_thread(lambda: execute_cli("init", "payments", "--wait", "20s"))
     if instances := pause_in_joint_configuration(init_thread):
         break
     delete_pods(names, signal_number=signal.SIGKILL)
-    shutil.rmtree("data")
+    init_thread.join()
+    shutil.rmtree("data"), pathlib.Path("directory.json.payments.lock").unlink(missing_ok=True)
 assert instances, f"no joint configuration was observed in {ATTEMPT_COUNT} attempts"
 log(f"{names[0]} is killed during the joint configuration of {sorted(instances)}")
 pods[names[0]].stop_process(signal.SIGKILL)
@@ -47,6 +48,8 @@ if replacement_name := os.environ.get("REPLACEMENT_POD"):
     create_pods([replacement_name])
 else:
     pods[names[0]].start_process()
-if not (is_ready := wait_until_ready(timeout=READY_TIMEOUT)):
+init_thread.join()
+log((repeated := execute_cli("init", "payments", "--wait", f"{READY_TIMEOUT}s")).stdout)  # The first one may have failed with its pod.
+if not (is_ready := repeated.returncode == 0 and wait_until_healthy(READY_TIMEOUT) and wait_until_ready(timeout=READY_TIMEOUT)):
     print_diagnostics()
 report_result({"all_pods_are_ready": True}, {"all_pods_are_ready": is_ready})

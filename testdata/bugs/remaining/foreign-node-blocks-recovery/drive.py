@@ -7,15 +7,15 @@ def recover_instance():
 
 def run_restore():
     production, staging, caller = create_nodes("payments-production", 3), create_nodes("payments-staging", 3), Node("booking-1")
-    write_directory([DNS_PAYMENTS], []), write_directory([DNS_PAYMENTS], [], "staging-directory.json")
+    require_init(), write_directory([DNS_PAYMENTS], [], "staging-directory.json")
     dns_records.update({("payments", node.address): staging for node in staging})
     start_nodes(staging, "-directory", "staging-directory.json")
     dns_records["payments"] = staging
-    require_condition(init_payments() == 0, "staging forms")
+    require_condition(init_payments("staging-directory.json") == 0, "staging forms")
     dns_records["payments"] = production
-    write_directory([DNS_PAYMENTS], [caller])
+    write_directory([DNS_PAYMENTS, SINGLE_BOOKING], [caller])
     start_nodes([*production, caller])
-    require_condition(init_payments() == 0, "production forms")
+    require_condition(init_service("--all") == 0, "production forms")
     leader = wait_until_stable(production)
     replica_path = next(leader.data_directory.rglob("payments.0.db"))
     run_cli("backup", "--database", replica_path, "backup.db", directory="").check_returncode()
@@ -26,7 +26,6 @@ def run_restore():
         shutil.rmtree(node.data_directory), node.clear_shared_memory()
     replica_path.parent.mkdir(parents=True), shutil.copy("backup.db", replica_path)
     start_nodes(production)
-    init_payments()
     require_condition(wait_until(lambda: "callkernel recover" in run_cli("status").stdout, 40), "the restored instance is fenced")
     if not IS_CONTROL:
         dns_records.update({("payments", node.address): [*production, staging[0]] for node in production})

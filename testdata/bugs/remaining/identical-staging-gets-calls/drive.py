@@ -1,4 +1,4 @@
-"""Every address in a new caller's DNS answer belongs to staging, which has the same directory file. Both deployments are nodes of
+"""Every address in a new caller's DNS answer belongs to staging, whose directory has the same content. Both deployments are nodes of
 this test, with one certificate authority. The control gives the caller the addresses of production."""
 from cluster import *
 
@@ -8,20 +8,23 @@ def make_call(caller, key):
 def run_stale_records():
     production, staging = create_nodes("payments-production", 3), create_nodes("payments-staging", 3)
     caller = Node("booking-1")
-    write_directory([DNS_PAYMENTS], [])
+    require_init()
+    for path in ("directory.json", "staging-directory.json"):
+        write_directory([DNS_PAYMENTS, SINGLE_BOOKING], [caller], path)
     dns_records.update({("payments", node.address): nodes for nodes in (production, staging) for node in nodes})
-    start_nodes(production + staging)
-    for dns_records["payments"] in (staging, production):
-        require_condition(init_payments() == 0, "the deployment forms")
+    start_nodes(production), start_nodes(staging, "-directory", "staging-directory.json")
+    for dns_records["payments"], path in ((staging, "staging-directory.json"), (production, "directory.json")):
+        require_condition(init_payments(path) == 0, "the deployment forms")
     wait_until_stable(production), wait_for_leader(staging, 3)
-    write_directory([DNS_PAYMENTS], [caller])
-    for node in production + staging:
-        node.get_value("reload_directory")
 
     dns_records["payments", caller.address] = production if IS_CONTROL else staging
     caller.start_process()
+    require_condition(init_service("booking") == 0, "the caller is created")
+    shutil.copy("directory.json.booking.lock", "staging-directory.json.booking.lock")  # Staging would accept the caller.
     response = make_call(caller, "order-1")
     staging_keys, production_keys = (wait_for_leader(nodes).list_keys() for nodes in (staging, production))
+    dns_records["payments", caller.address] = production
+    require_condition(staging_keys or "value" in make_call(caller, "order-1"), "the call ends in production once DNS is corrected")
     return not staging_keys, "no row in staging", f"order-1={response}; rows in staging={staging_keys}; rows in production={production_keys}"
 
 run_case(run_stale_records)

@@ -1,40 +1,37 @@
-"""While the original nodes are down, empty nodes get `init --force`, and their fenced instance is recovered. The original nodes then return
-with intact disks. In the control they return before `recover`."""
+"""While the original nodes are down, empty nodes get `init`, with and without the lock, and `recover`. The original nodes then return
+with intact disks. Only `init --replace OLD_ID` may give them up. In the control they return before those commands."""
 from cluster import *
 
 def run_recovery():
     original_nodes, new_nodes, booking = create_nodes("payments-original", 3), create_nodes("payments-new", 3), Node("booking-1")
-    write_directory([DNS_PAYMENTS], [booking])
+    require_init(), write_directory([DNS_PAYMENTS, SINGLE_BOOKING], [booking])
     dns_records["payments"] = original_nodes
     start_nodes([*original_nodes, booking])
-    require_condition(init_payments() == 0, "the first init succeeds")
-    wait_until_stable(original_nodes)
+    require_condition(init_service("--all") == 0, "the first init succeeds")
+    original_id = get_service_id(wait_until_stable(original_nodes))
     booking.get_value("wait_for_call", CallID=booking.get_value("call", Key="order-1"))
     kill_nodes([*original_nodes, booking])
 
-    dns_records["payments"] = new_nodes
-    start_nodes(new_nodes)
-    require_condition(log_cli_output("init", "payments", "--force", "--timeout", "40s", certificate="services/payments") == 0, "init --force succeeds")
-    wait_for_leader(new_nodes, 3)
-    booking.start_process()
+    lock_path = pathlib.Path("directory.json.payments.lock")
+    lock_path.rename("payments.lock")
+    dns_records["payments"] = new_nodes + (original_nodes if IS_CONTROL else [])
+    start_nodes([*dns_records["payments"], booking])
     booking.get_value("call", Key="order-2")
-    require_condition(wait_until(lambda: "fenced" in run_cli("status", "-i", "payments.0").stdout, 60, 0.5), "booking-1 fences the new instance")
-    if IS_CONTROL:
-        dns_records["payments"] = original_nodes + new_nodes
-        start_nodes(original_nodes)
-        wait_for_leader(original_nodes)
-        time.sleep(10)  # The new nodes resolve the DNS name again.
-    log_cli_output("recover", "payments.0")
+    require_condition(init_service("payments", "--force") == 2, "init has no --force")
+    require_condition((init_payments() == 0) == IS_CONTROL, "init is refused while only booking-1 has the lock")
+    shutil.copy("payments.lock", lock_path)
+    require_condition(init_payments() == 0 and original_id in lock_path.read_text(), "init keeps the lock")
+    require_condition(log_cli_output("recover", "payments.0") != 0, "nothing is recovered")
+    require_condition(IS_CONTROL or not any(node.list_replicas() for node in new_nodes), "the new nodes have created nothing")
 
-    kill_nodes([node for node in original_nodes + new_nodes if node.is_running()])
-    dns_records["payments"] = original_nodes
-    start_nodes(original_nodes)
+    dns_records["payments"] = original_nodes + new_nodes
+    start_nodes([node for node in original_nodes if not node.is_running()])
     booking.get_value("call", Key="order-3")
-    def is_original_fenced():
-        return any("fenced" in replica.get("problem", "") for node in original_nodes for replica in node.list_replicas())
-    is_fenced = wait_until(is_original_fenced, 20 if IS_CONTROL else 90)
+    def list_keys():
+        keys = (leader := find_leader(dns_records["payments"])) and leader.list_keys(2)
+        return keys and "order-3" in keys and sorted(keys)
+    keys = wait_until(list_keys, 60)
     log_cli_output("status", "--service", "payments")
-    keys = wait_until(lambda: (leader := find_leader(original_nodes)) and leader.list_keys(2), 0 if is_fenced else 20)
-    return not is_fenced and "order-1" in (keys or []), "the original instance serves order-1", f"is_fenced={is_fenced}; View={keys}"
+    return keys == ["order-1", "order-2", "order-3"], "the original instance serves all three orders", f"View={keys}"
 
 run_case(run_recovery)

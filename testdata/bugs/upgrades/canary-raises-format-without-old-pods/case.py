@@ -12,7 +12,7 @@ def count_confirmed_charges():
 def has_upgraded_leader():
     return pods["payments-3"].get_value("select", "SELECT json_array()")
 
-set_up_environment()
+set_up_environment(), require_init()
 os.link("bin/node", "bin/node-current")
 old_executable, old_names = os.environ["OLD_EXECUTABLE"], ["payments-1", "payments-2"]
 write_directory([build_dns_service("payments", 4)])
