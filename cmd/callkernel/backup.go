@@ -3,11 +3,15 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/node"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -18,10 +22,10 @@ func newBackupCommand(c *cli) *cobra.Command {
 	var allowsStale bool
 	command := &cobra.Command{
 		Use:   "backup --database FILE DESTINATION",
-		Short: "Write a consistent copy of a running or stopped instance's database",
-		Long: `Write a consistent copy of a running or stopped instance's database to a new file. The copy is marked
-as one, so however it is restored, it runs nothing until "callkernel recover" or, if the instance had been
-shut down, until every peer has confirmed that it lost no commit.`,
+		Short: "Write a consistent copy of an instance's database",
+		Long: `Write a consistent copy of an instance's database to a new file, from a running node or a stopped single copy.
+The copy is marked as one, so however it is restored, it runs nothing until "callkernel recover" or, if the
+instance had been shut down, until every peer has confirmed that it lost no commit.`,
 		Example: "  callkernel backup --database payments-1.db /backups/payments-1.db",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -32,18 +36,42 @@ shut down, until every peer has confirmed that it lost no commit.`,
 	return command
 }
 
+// replayLog gives a stopped single copy the commits that only its log has, and reports whether the file then has all. It refuses
+// any other replica of a stopped node, since the instance can have continued on the other nodes.
+func (c *cli) replayLog(ctx context.Context) (isCurrent bool, _ error) {
+	switch err := node.ReplayLog(c.databasePath, base.GetEnvironment(ctx)); {
+	case errors.Is(err, replication.ErrNotInLog) || base.GetCode(err) == base.CodeDatabaseLocked:
+		return false, nil
+	case errors.Is(err, replication.ErrNotSoleVoter):
+		return false, c.newStaleReplicaError("its node is stopped, and other nodes can have later commits")
+	case err != nil:
+		return false, fmt.Errorf("replay the log of %q, which --allow-stale does not require: %w", c.databasePath, err)
+	}
+	return true, nil
+}
+
 func (c *cli) waitUntilCurrent(ctx context.Context, reader *database.Reader) error {
 	waitContext, cancel := context.WithTimeout(ctx, staleReplicaTimeout)
 	defer cancel()
 	if err := reader.WaitUntilCurrent(waitContext); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 		return err
 	}
-	return newExitError(exitFailure, "replica %q may be stale, because it has no leader or is catching up, or its node is paused or has crashed: "+
-		"back up another replica, or pass --allow-stale to copy it without the commits that it lacks; "+
-		"if the node was rolled back to 0579392, delete %q", c.databasePath, reader.GetCurrentLockPath())
+	return c.newStaleReplicaError("it has no leader or is catching up, its node is paused, or its log is not beside it")
+}
+
+func (c *cli) newStaleReplicaError(cause string) error {
+	return newExitError(exitFailure, "replica %q may be stale, because %s: "+
+		"back up a replica of a running node, or pass --allow-stale to copy it without the commits that it lacks", c.databasePath, cause)
 }
 
 func (c *cli) backUpDatabase(ctx context.Context, destination string, allowsStale bool) error {
+	if c.databasePath == "" {
+		return newExitError(exitUsage, "no database file: pass --database")
+	}
+	isCurrent, err := c.replayLog(ctx)
+	if err != nil && !allowsStale {
+		return err
+	}
 	instance, err := c.readDatabaseOwner(ctx)
 	if err != nil {
 		return err
@@ -53,7 +81,7 @@ func (c *cli) backUpDatabase(ctx context.Context, destination string, allowsStal
 		return err
 	}
 	defer reader.Close()
-	if !allowsStale {
+	if !isCurrent && !allowsStale {
 		if err := c.waitUntilCurrent(ctx, reader); err != nil {
 			return err
 		}

@@ -9,11 +9,12 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 )
 
 // A node alternately locks and unlocks the file with currentLockSuffix while its replica keeps up with the instance's commits. That
-// needs no write, and stops in a paused process. A clean Close removes the file, since 0579392 would not lock it.
+// needs no write, and stops in a paused process. A clean Close removes the file.
 const (
 	currentLockSuffix       = "-current-lock"
 	currentLockPollInterval = 20 * time.Millisecond
@@ -40,13 +41,23 @@ func (r *Replica) releaseCurrentLock() {
 	}
 }
 
-// GetCurrentLockPath returns the path of the file that WaitUntilCurrent observes.
-func (r *Reader) GetCurrentLockPath() string { return r.files.path + currentLockSuffix }
+// ReadClosedIndex returns the index of the replica at path, if that was closed cleanly.
+func ReadClosedIndex(path string, environment base.Environment) (index uint64, isClosed bool) {
+	var label pagefile.Label
+	files, err := newFileSet(path, environment)
+	if err == nil {
+		err = files.useFile("", func(file base.File) (err error) {
+			label, err = readFileLabel(file)
+			return err
+		})
+	}
+	return label.Position.Index, err == nil && label.IsClean
+}
 
 // WaitUntilCurrent waits for two calls of Replica.MarkCurrent, after which a replica has the commits from before the wait, or
-// fails with ctx.Err(). It does not wait for an unreplicated database, a replica that was shut down, or one of 0579392.
+// fails with ctx.Err(). It does not wait for a file that is no replica.
 func (r *Reader) WaitUntilCurrent(ctx context.Context) error {
-	if label, err := r.readLabel(ctx); err != nil || label.IsClean || label.Position == (Position{}) {
+	if label, err := r.readLabel(ctx); err != nil || label.Position == (Position{}) {
 		return err
 	}
 	wasFree, err := r.isCurrentLockFree()
@@ -58,25 +69,31 @@ func (r *Reader) WaitUntilCurrent(ctx context.Context) error {
 		}
 		wasFree, err = isFree, errors.Join(lockErr, ctx.Err())
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return r.files.requireFile()
-	}
 	return err
 }
 
 func (r *Reader) readLabel(ctx context.Context) (label pagefile.Label, _ error) {
-	err := r.runInSnapshot(ctx, func(conn *connection) error {
-		header, err := pagefile.ReadHeader(conn.GetDatabaseFile())
-		if err == nil && header.HasLabel() {
-			label, err = header.GetLabel()
-		}
+	err := r.runInSnapshot(ctx, func(conn *connection) (err error) {
+		label, err = readFileLabel(conn.GetDatabaseFile())
 		return err
 	})
 	return label, err
 }
 
+// readFileLabel returns the zero value for a file without a label.
+func readFileLabel(file base.File) (pagefile.Label, error) {
+	header, err := pagefile.ReadHeader(file)
+	if err != nil || !header.HasLabel() {
+		return pagefile.Label{}, err
+	}
+	return header.GetLabel()
+}
+
 func (r *Reader) isCurrentLockFree() (bool, error) {
-	lock := flock.New(r.GetCurrentLockPath(), flock.SetFlag(os.O_RDONLY))
+	lock := flock.New(r.files.path+currentLockSuffix, flock.SetFlag(os.O_RDONLY))
 	isFree, err := lock.TryRLock()
+	if errors.Is(err, fs.ErrNotExist) { // The replica is closed.
+		isFree, err = true, nil
+	}
 	return isFree, errors.Join(err, lock.Close())
 }

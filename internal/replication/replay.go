@@ -10,8 +10,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
-// ErrNotSoleVoter is the error of ReplayLog for a database whose later commits can be on other nodes.
-var ErrNotSoleVoter = errors.New("the node is not the only voter of the instance")
+var (
+	// ErrNotSoleVoter is the error of ReplayLog for a database whose later commits can be on other nodes.
+	ErrNotSoleVoter = errors.New("the node is not the only voter of the instance")
+	// ErrNotInLog is the error of ReplayLog if there is no log, or if that knows no group of the instance.
+	ErrNotInLog = errors.New("no replication log has the instance")
+)
 
 // ReplayLog applies the log in logDirectory to the database of instance at path, and closes that cleanly. The file then has every commit of
 // the instance. An empty instance selects the one of the node's name. ReplayLog starts no task and appends nothing to the log. It fails
@@ -20,7 +24,7 @@ func ReplayLog(environment base.Environment, logDirectory, instance, path string
 	if hasLog, err := HasLog(environment.FileSystem, logDirectory); err != nil {
 		return classifyFileError(err)
 	} else if !hasLog {
-		return ErrNotSoleVoter
+		return ErrNotInLog
 	}
 	n := newNode(Options{
 		Environment: environment, Logger: slog.New(slog.DiscardHandler), LogDirectory: logDirectory, Limits: base.NewDefaultLimits().Replication,
@@ -31,12 +35,18 @@ func ReplayLog(environment base.Environment, logDirectory, instance, path string
 		return classifyFileError(err)
 	}
 	instance = cmp.Or(instance, n.options.Name)
-	// An uncommitted configuration can have given other nodes a vote on the entries that follow it.
 	g := n.groupsByInstance[instance]
-	if g == nil || !g.HasData || !g.Configuration.isSoleVoter(n.options.Name) || len(g.listProposedVoters()) > 0 {
+	if g == nil {
+		return ErrNotInLog
+	}
+	// An uncommitted configuration can have given other nodes a vote on the entries that follow it.
+	if !g.HasData || !g.Configuration.isSoleVoter(n.options.Name) || len(g.listProposedVoters()) > 0 {
 		return ErrNotSoleVoter
 	}
 	g.commitWithoutRaft(g.log.getLastIndex())
+	if index, isClosed := database.ReadClosedIndex(path, environment); isClosed && index >= g.changeIndex {
+		return nil
+	}
 	opened, err := n.options.Storage.Open(instance, g.Durable)
 	if err != nil {
 		return err

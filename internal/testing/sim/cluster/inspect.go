@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/node"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
@@ -47,7 +48,7 @@ func (c *Cluster) ExtractDatabase(snapshot disk.Snapshot) (extracted disk.Snapsh
 
 // replayLog accepts a disk on which the group has yet to form.
 func replayLog(environment base.Environment) error {
-	if err := replication.ReplayLog(environment, DatabasePath+".replicas", "", DatabasePath); !errors.Is(err, replication.ErrNotSoleVoter) {
+	if err := node.ReplayLog(DatabasePath, environment); !errors.Is(err, replication.ErrNotInLog) && !errors.Is(err, replication.ErrNotSoleVoter) {
 		return err
 	}
 	_ = database.Adopt(DatabasePath, environment) // The file can be missing or unfinished. Opening it reports any other error.
