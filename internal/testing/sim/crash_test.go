@@ -30,6 +30,24 @@ func TestQueuedCallsThatKillTheProcessLateAllFailInTime(t *testing.T) {
 	})
 }
 
+func TestCallThatKillsTheProcessIsSuspendedByDefaultUntilItIsCancelled(t *testing.T) {
+	fatal := workload.Behavior{Failure: workload.FailureExit}
+	for _, plan := range []workload.Plan{newShortPlan(fatal), newLongPlan(fatal)} {
+		runScript(t, func(s *script) {
+			s.appConfig.OmitsMaxAttempts = true
+			s.callee.Restart()
+			earlier := s.commitCall(newLongPlan(workload.Behavior{Duration: time.Minute}))
+			id := s.commitCall(plan)
+			s.requireStateAfter(10*time.Minute, earlier, callkernel.StateDone)
+			assert.ErrorIs(t, s.requireStateAfter(6*time.Hour, id, callkernel.StateRunning).Err, callkernel.ErrProcessCrashed)
+			assert.LessOrEqual(t, s.GetCounter("fault_handler_exit"), uint64(30))
+			s.requireStateAfter(time.Minute, s.commitCall(shortPlan), callkernel.StateDone)
+			s.startCancel(id)
+			s.requireStateAfter(time.Minute, id, callkernel.StateCancelled)
+		})
+	}
+}
+
 func TestCallThatKillsTheProcessAlternatelyEarlyAndLateFails(t *testing.T) {
 	crashDelays := []time.Duration{50 * time.Millisecond, 150 * time.Millisecond}
 	runScript(t, func(s *script) {

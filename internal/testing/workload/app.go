@@ -29,9 +29,11 @@ type Config struct {
 	GetOwner func(service, key string) string
 	// IsDiskIntact reports whether a lookup that fails with CodeCorrupt is a violation. Default: it is none.
 	IsDiskIntact func() bool
-	// ConcurrencyLimit and Retry apply to every handler. Default: those of the kernel.
+	// ConcurrencyLimit and Retry apply to every handler. Default: those of the kernel, except for an explicit MaxAttempts of 12.
 	ConcurrencyLimit int
 	Retry            callkernel.RetryPolicy
+	// OmitsMaxAttempts selects the kernel's default, under which no crash fails a call and no child gives up.
+	OmitsMaxAttempts bool
 	// AttemptTimeout applies to MethodTimed. Default: 1 second.
 	AttemptTimeout time.Duration
 	// OmitHandlers makes the process an old release that has none of its service's methods.
@@ -132,8 +134,12 @@ func New(ctx context.Context, kernel *callkernel.Kernel, config Config) (*App, e
 
 func (a *App) declareMethods(service string) {
 	a.methods[service] = new([methodCount]*method)
+	retry := a.config.Retry
+	if !a.config.OmitsMaxAttempts {
+		retry.MaxAttempts = cmp.Or(retry.MaxAttempts, 12)
+	}
 	for index, name := range methodNames {
-		declared := callkernel.NewMethod[request, response](service, name, callkernel.WithOptionalRoutingKey(), callkernel.WithRetryPolicy(a.config.Retry))
+		declared := callkernel.NewMethod[request, response](service, name, callkernel.WithOptionalRoutingKey(), callkernel.WithRetryPolicy(retry))
 		declared.OnResult(a.kernel, a.newCallHook(checker.KindResultRow))
 		declared.OnCompensate(a.kernel, a.newCallHook(checker.KindCompensationRow))
 		a.methods[service][index] = declared
