@@ -129,6 +129,10 @@ def execute_cli(*arguments, version="current", is_printed=False, input_text="", 
 def wait_until_healthy(timeout=60):
     return wait_until(lambda: all(execute_cli("status").returncode == 0 and not time.sleep(0.2) for _ in range(3)), timeout, 0.3)
 
+def require_init():
+    """Makes the nodes that start from now on wait for `callkernel init`. They set Development otherwise."""
+    os.environ["REQUIRE_INIT"] = "1"
+
 def init_services(*services):
     """Runs `callkernel init` for services, which defaults to all."""
     result = execute_cli("init", *(services or ["--all"]))

@@ -8,13 +8,13 @@ def make_call(caller, key):
 def run_stale_records():
     production, staging = create_nodes("payments-production", 3), create_nodes("payments-staging", 3)
     caller, staging_caller = Node("booking-1"), Node("booking-staging")
-    write_directory([DNS_PAYMENTS], []), write_directory([DNS_PAYMENTS], [], "staging-directory.json")
+    require_init(), write_directory([DNS_PAYMENTS], []), write_directory([DNS_PAYMENTS], [], "staging-directory.json")
     dns_records.update({("payments", node.address): nodes for nodes in (production, staging) for node in nodes})
     start_nodes(production), start_nodes(staging, "-directory", "staging-directory.json")
-    for dns_records["payments"] in (staging, production):
-        require_condition(init_payments() == 0, "the deployment forms")
+    for dns_records["payments"], path in ((staging, "staging-directory.json"), (production, "directory.json")):
+        require_condition(init_payments(path) == 0, "the deployment forms")
     wait_until_stable(production), wait_for_leader(staging, 3)
-    write_directory([DNS_PAYMENTS], [caller]), write_directory([DNS_PAYMENTS], [staging_caller], "staging-directory.json")
+    write_directory([DNS_PAYMENTS, SINGLE_BOOKING], [caller]), write_directory([DNS_PAYMENTS], [staging_caller], "staging-directory.json")
     path = pathlib.Path("staging-directory.json")  # Staging lists its own booking-1, at another address. That has never started.
     path.write_text(path.read_text().replace("booking-staging", "booking-1"))
     for node in production + staging:
@@ -22,6 +22,8 @@ def run_stale_records():
 
     dns_records["payments", caller.address] = production if IS_CONTROL else staging
     caller.start_process()
+    require_condition(init_service("booking") == 0, "the caller is created")
+    shutil.copy("directory.json.booking.lock", "staging-directory.json.booking.lock")  # Staging would accept the caller.
     response = make_call(caller, "order-1")
     staging_keys, production_keys = (wait_for_leader(nodes).list_keys() for nodes in (staging, production))
     return not staging_keys, "no row in staging", f"order-1={response}; rows in staging={staging_keys}; rows in production={production_keys}"

@@ -5,13 +5,14 @@ from cluster import *
 def run_empty_disks():
     payments, booking = create_nodes("payments", 6), Node("booking-1")
     services, founders = [{"name": "payments", "replicas": 1}], all_nodes if IS_CONTROL else payments
-    write_directory(services, founders)
-    start_nodes(founders)
+    require_init(), write_directory(services + [SINGLE_BOOKING] * IS_CONTROL, founders)
+    start_nodes(founders), init_all_services()
     for node in payments:
         node.get_value("update", Key="original-row")
-    write_directory(services, all_nodes)
+    write_directory([*services, SINGLE_BOOKING], all_nodes)
     for node in all_nodes:
         node.get_value("reload_directory") if node.is_running() else node.start_process()
+    init_all_services()
     booking.get_value("update", Key="started")
     kill_nodes(payments)
     for node in payments:

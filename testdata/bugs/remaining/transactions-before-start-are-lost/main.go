@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -54,8 +55,13 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	const lock = "{version: 1, service: payments, instances: [{name: payments-1, shards: 0-1023}], schedule_owner: payments-1, id: 00000000000000ab}"
+	services := []callkernel.Service{{Name: "payments", Replicas: 1}}
+	if err := errors.Join(directory.ReplaceWithServices(services, directory.ListInstances()...), directory.SetLock([]byte(lock))); err != nil {
+		log.Fatal(err)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
 	defer cancel()
-	config := callkernel.Config{Instance: "payments-1", Path: *path, Directory: directory, Insecure: true, Development: true}
+	config := callkernel.Config{Instance: "payments-1", Path: *path, Directory: directory, Insecure: true}
 	log.Print("runTransactions: ", runTransactions(ctx, config, *startsFirst))
 }

@@ -20,7 +20,7 @@ def send_once(instance, operation, statement):
     return node.send_command(operation, 1, instance=instance, statement=statement) if node else {}
 
 def run_restore():
-    start_cluster({"payments": {"node_count": 3, "instances": 8}})
+    require_init(), start_cluster({"payments": {"node_count": 3, "instances": 8}})
     instances, names = instances_by_service["payments"], list_nodes("payments")
     send_to_instance("payments.0", "call", method="payments.charge", requests=[{"token": f"t{index}"} for index in range(100)])
     require_value(wait_until(lambda: len(count_effects("payments")) == 100, 20), "the calls are done")
@@ -32,7 +32,7 @@ def run_restore():
     for instance in instances if IS_CONTROL else instances[:1]:
         restore_backup(instance + ".db", "payments-1", instance)
     require_value(start_nodes(names), "the nodes start")
-    require_value(wait_until(lambda: execute_cli("status").stdout.count(" 3/3 ") == 8, 30, 0.5), "the groups exist")
+    require_value(wait_until(lambda: execute_cli("status").stdout.count(" 3/3 ") == (8 if IS_CONTROL else 1), 30, 0.5), "the restored groups exist")
     time.sleep(4)
     empty_reads = [instance for instance in instances if send_once(instance, "select", "SELECT count(*) FROM effects").get("value") == [[0]]]
     confirmed_writes = [instance for instance in instances if "value" in send_once(instance, "execute", "INSERT INTO requests VALUES ('new', '')")]

@@ -3,8 +3,8 @@ from cluster import *
 
 def run_admin_commands():
     payments, booking = Node("payments-1"), Node("booking-1")
-    write_directory([], all_nodes)
-    start_nodes(all_nodes)
+    require_init(), write_directory([{"name": "payments", "replicas": 1}, SINGLE_BOOKING], all_nodes)
+    start_nodes(all_nodes), init_all_services()
     booking.get_value("submit_and_wait", Key="charge")
     open_id, failed_id = (payments.get_value("submit", Key=method, Method=method) for method in ("hold", "decline"))
     require_condition(wait_until(lambda: payments.get_value("list_redrivable_calls"), 20), "the call fails")
@@ -12,7 +12,8 @@ def run_admin_commands():
     if not IS_CONTROL:
         os.rename(payments.data_directory, "unmounted")
     payments.start_process()
-    require_condition(wait_until(lambda: "value" in payments.send_command("check_ready"), 20), "the node is ready")
+    require_condition(wait_until(lambda: "value" in payments.send_command("check_ready") or "replica of" in payments.get_stats().get("problem", ""), 20),
+                      "the node is ready, or reports the missing replica")
     wrong_answers = []
     for call_id, command in ((open_id, "calls list"), (failed_id, "calls list --state failed"), (open_id, f"calls show {open_id}"),
                              (open_id, f"cancel {open_id}"), (failed_id, "redrive --method payments.decline --yes")):

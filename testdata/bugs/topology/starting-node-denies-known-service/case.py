@@ -13,13 +13,13 @@ def restart_pods(names):
     [pods[name].start_process() for name in names]
     [pods[name].wait_until_started() for name in names]
 
-set_up_environment()
+set_up_environment(), require_init()
 write_directory(SERVICES[:1], [entries[name] for name in PAYMENT_NODES])
-create_listed_pods(PAYMENT_NODES)
+create_listed_pods(PAYMENT_NODES), init_service("payments")
 assert wait_until_healthy()
 write_directory(SERVICES, entries.values())
 assert all(pods[name].get_value("reload") for name in PAYMENT_NODES)
-create_listed_pods(BOOKING_NODES)
+create_listed_pods(BOOKING_NODES), init_service("booking")
 assert wait_until_healthy() and submit_charges(pods["booking-0"], create_keys(1), 20) == 1
 keys = create_keys(300)
 assert submit_charges(pods["payments-0"], keys, 20) == len(keys)
