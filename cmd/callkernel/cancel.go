@@ -28,7 +28,7 @@ func newCancelCommand(c *cli) *cobra.Command {
 		Long: `Cancel calls by id or by filter. The caller commits the request and the callee decides, so the outcome
 is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.
 Several calls are first held at their callees, so that the end of one neither starts another nor the fallback of a handler.
-Nothing is cancelled if an instance that has selected calls does not answer, or if a selected handler is past DisableCancel.
+Nothing is cancelled if an instance that has selected runs does not answer, or if a selected handler is past DisableCancel.
 If the command is interrupted while it cancels, the remaining calls stay held for a day: repeat it, or pass --release-holds.
 A filter skips compensations, and the calls that OnResult has made after a cancel request, such as refunds. Only an id cancels one.`,
 		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",

@@ -174,7 +174,8 @@ func (h *runHolder) checkRequiredInstances() error {
 // shrinkHolds follows the commit of all cancel requests. It releases the holds of the calls that have ended.
 func (h *runHolder) shrinkHolds(ctx context.Context, hasEnded map[base.CallID]bool) {
 	released := h.names
-	if open := slices.DeleteFunc(slices.Clone(h.heldCalls), func(call base.HeldCall) bool { return hasEnded[call.CallID] }); 2*len(open) > len(h.heldCalls) {
+	open := slices.DeleteFunc(slices.Clone(h.heldCalls), func(call base.HeldCall) bool { return hasEnded[call.CallID] })
+	if 2*len(open) > len(h.heldCalls) {
 		released = released[:1] // Their cancels have yet to reach most callees.
 	} else {
 		h.sendHolds(ctx, adminapi.HoldRequest{Name: h.addName(), Duration: base.MaxHoldDuration}, open)

@@ -147,17 +147,24 @@ func TestCancelOfSeveralCallsNeedsForceWhileInstanceIsSilent(t *testing.T) {
 	d := startDeployment(t)
 	first, second := d.startBlockedCharge("block"), d.startBlockedCharge("block")
 	d.stopNode(d.payments)
-	for expected, args := range map[string][]string{
-		"payments-1 cannot hold":  {"cancel", "--method=payments.charge", "--yes", "--service=web"},
-		"1 of 3 instances cannot": {"cancel", "--method=payments.charge", "--yes"},
-	} {
-		require.Regexp(t, `(?s)nothing was cancelled.*`+expected+`.*--force`, d.runCLI(exitUnreachable, args...).stderr)
-	}
+	require.Regexp(t, `(?s)nothing was cancelled.*payments-1 cannot hold.*--force`, d.runCLI(exitUnreachable, "cancel", "--method=*", "--yes").stderr)
 	require.Contains(t, d.runCLI(exitFailure, "cancel", first.String(), second.String(), "--address", d.getAdminAddress(d.web)).stderr, "--directory")
 	require.False(t, d.web.GetStatus(first).CancelRequested)
 
 	require.Contains(t, d.runCLI(0, "cancel", "--method=payments.charge", "--yes", "--service=web", "--force").stdout, "requested: 2")
 	require.True(t, d.web.GetStatus(second).CancelRequested)
+}
+
+func TestCancelByFilterSparesChildWhoseParentCannotBeListed(t *testing.T) {
+	t.Parallel()
+	d, _ := startTrips(t)
+	_, chargeID := d.startTrip("plain")
+	rootID := kerneltest.Call(d.booking, chargeMethod, "ok", callkernel.WithDelay(time.Hour), callkernel.WithRoutingKey("other"))
+	d.stopNode(d.web)
+	require.Contains(t, d.runCLI(exitUnreachable, "cancel", "--routing-key=selected", "--yes").stderr, "nothing was cancelled")
+	require.False(t, d.booking.GetStatus(chargeID).CancelRequested)
+	d.runCLI(exitUnreachable, "cancel", "--routing-key=other", "--yes")
+	require.Equal(t, callkernel.StateCancelled, d.booking.GetStatus(rootID).State)
 }
 
 func TestCancelOfParentsStartsNoWaitingChild(t *testing.T) {

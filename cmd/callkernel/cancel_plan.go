@@ -53,9 +53,8 @@ type cancelPlan struct {
 // cancelCalls gives each call an outcome, unless its instance is among requestFailures. After an error, it has cancelled nothing.
 func (p *cancelPlan) cancelCalls(ctx context.Context, isForced bool) error {
 	open := slices.DeleteFunc(slices.Clone(p.calls), func(call *selectedCall) bool { return !call.isOpen })
-	if len(open) > 0 && len(p.listingFailures) > 0 && !isForced {
-		return newExitError(getExitCode(p.reportFailures(p.listingFailures)), "nothing was cancelled, because the calls of %d of %d instances "+
-			"cannot be listed. Leave those out with --service or --instance.\n%s", len(p.listingFailures), len(p.selected), forcedCancelAdvice)
+	if err := p.checkMakersListed(open); err != nil && !isForced {
+		return err
 	}
 	if len(open) < 2 {
 		p.sendRequests(ctx)
@@ -75,6 +74,24 @@ func (p *cancelPlan) cancelCalls(ctx context.Context, isForced bool) error {
 		hasEnded[call.run.CallID] = call.Outcome != adminapi.CancelRequested
 	}
 	holder.shrinkHolds(ctx, hasEnded)
+	return nil
+}
+
+// checkMakersListed refuses the cancel of a call whose parent or submitter may match the filter on an instance that has not answered.
+func (p *cancelPlan) checkMakersListed(open []*selectedCall) error {
+	if len(p.listingFailures) == 0 {
+		return nil
+	}
+	isSelected := map[base.CallID]bool{}
+	for _, call := range open {
+		isSelected[call.CallID] = true
+	}
+	for _, call := range open {
+		if failure := p.listingFailures[0]; !call.makerID.IsZero() && !isSelected[call.makerID] {
+			return newExitError(getExitCode(failure.Error), "nothing was cancelled, because call %s, whose handler has made the selected call %s, "+
+				"may match on an instance that has not answered; %s: %v\n%s", call.makerID, call.CallID, failure.Instance, failure.Error, forcedCancelAdvice)
+		}
+	}
 	return nil
 }
 

@@ -36,7 +36,8 @@ func describeHolds(runCount int) string {
 	if runCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf(`held runs: %d; if the "callkernel cancel" that holds them has ended, repeat it, or run "callkernel cancel --release-holds"`, runCount)
+	return fmt.Sprintf(`held runs: %d; if the "callkernel cancel" that holds them has ended, repeat it, or run "callkernel cancel --release-holds"`,
+		runCount)
 }
 
 // HoldRuns implements Controller.

@@ -10,3 +10,4 @@
 - **Cost:** The command holds the selection in memory, and makes a lookup per ancestor before the children, and per unselected ancestor before any cancel. It cancels no child of several calls while the caller of its parent is down.
   Children of different parents that share an ordering key end in the order in which those parents decide, so one can start before its cancel. A parent that is made during the selection may be missing from it.
 - **Test:** `TestCancelOfSeveralIDsStartsNoFallback` and `TestCancelByFilterSkipsChildOfUndecidedParent` fail without the fix. `TestCancelByFilterEndsParentsAndDetachedChildren` and `TestCancelPlanKeepsPredecessorOfWaitingChild` cover the new order.
+- **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

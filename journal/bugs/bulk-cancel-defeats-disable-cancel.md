@@ -6,3 +6,4 @@
 - **Fix:** That of [the cancel that booked through a fallback](bulk-cancel-books-through-fallback.md).
 - **Cost:** The command waits for half of `--timeout`, and then exits with 1.
 - **Test:** `TestCancelByFilterSkipsChildOfUndecidedParent` fails without the fix.
+- **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

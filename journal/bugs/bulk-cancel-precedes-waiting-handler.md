@@ -7,3 +7,4 @@
 - **Cost:** Up to one request per id.
 - **Limit:** A filter needed [a link from the call to its handler](filter-cancel-precedes-waiting-handler.md).
 - **Test:** `TestCancelPlanKeepsOrderOfIDs`, and `testdata/bugs/sagas/bulk-cancel-precedes-waiting-handler`.
+- **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

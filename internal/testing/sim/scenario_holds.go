@@ -98,7 +98,9 @@ func (h *holds) holdCall(key int) error {
 		return err
 	}
 	h.Sleep(h.drawOffset(5 * time.Second))
-	request := callkernel.HoldRequest{Name: strconv.Itoa(key), Calls: []callkernel.HeldCall{{CallID: id}}, Duration: base.MaxHoldDuration, Interrupts: true}
+	request := callkernel.HoldRequest{
+		Name: strconv.Itoa(key), Calls: []callkernel.HeldCall{{CallID: id}}, Duration: base.MaxHoldDuration, Interrupts: true,
+	}
 	ending := world.DrawElement(h.Random(), "held_call_cancelled", "held_call_cancelled", "hold_released", "hold_left_to_expire")
 	if h.Counters[ending]++; ending == "hold_left_to_expire" {
 		request.Duration = world.DrawLogUniform(h.Random(), time.Second, time.Minute)
