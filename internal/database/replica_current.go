@@ -41,9 +41,8 @@ func (r *Replica) releaseCurrentLock() {
 	}
 }
 
-// ReadClosedIndex returns the index of the replica at path, if that was closed cleanly.
-func ReadClosedIndex(path string, environment base.Environment) (index uint64, isClosed bool) {
-	var label pagefile.Label
+// ReadLabel returns the label of the database at path, which this process must not have open.
+func ReadLabel(path string, environment base.Environment) (label pagefile.Label, _ error) {
 	files, err := newFileSet(path, environment)
 	if err == nil {
 		err = files.useFile("", func(file base.File) (err error) {
@@ -51,7 +50,7 @@ func ReadClosedIndex(path string, environment base.Environment) (index uint64, i
 			return err
 		})
 	}
-	return label.Position.Index, err == nil && label.IsClean
+	return label, err
 }
 
 // WaitUntilCurrent waits for two calls of Replica.MarkCurrent, after which a replica has the commits from before the wait, or

@@ -45,11 +45,13 @@ func OpenReplica(options ReplicaOptions) (*Replica, error) {
 func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replica, error) {
 	r := &Replica{files: files, lock: lock, invalidPages: pagefile.InvalidPages{}}
 	// mergeWAL syncs this name before the file loses its clean mark.
-	err := files.withPath(files.path + currentLockSuffix).createFile()
+	currentLock := files.withPath(files.path + currentLockSuffix)
+	wasClosed := currentLock.requireFile() != nil
+	err := currentLock.createFile()
 	if err == nil && durable == (Position{}) {
 		err = r.convertFile()
 	} else if err == nil {
-		err = r.continueFrom(durable)
+		err = r.continueFrom(durable, wasClosed)
 	}
 	if err == nil && files.vfs == "" {
 		err = r.presence.RecordFiles(files.path)
@@ -139,7 +141,7 @@ func (r *Replica) reopenPreparedFile() error {
 	return r.files.removeFiles(checksumSuffix)
 }
 
-func (r *Replica) continueFrom(durable Position) error {
+func (r *Replica) continueFrom(durable Position, wasClosed bool) error {
 	label, err := r.openFile()
 	if err == nil && r.file != nil && label == (pagefile.Label{}) {
 		label, err = r.reopenVacuumedFile()
@@ -151,7 +153,7 @@ func (r *Replica) continueFrom(durable Position) error {
 	}
 	isBehind := label.Position.Checksum != durable.Checksum && label.Position.Index <= durable.Index
 	if label.Position == (Position{}) || label.IsClean && isBehind {
-		return r.describeUnrelatedFile(durable)
+		return r.describeUnrelatedFile(durable, wasClosed)
 	}
 	if max(label.Position.Index, durable.Index) > firstIndex {
 		r.minLabelIndex = firstIndex + 1
@@ -172,12 +174,18 @@ func (r *Replica) continueFrom(durable Position) error {
 }
 
 // describeUnrelatedFile returns the error for a file that the log cannot continue.
-func (r *Replica) describeUnrelatedFile(durable Position) error {
+func (r *Replica) describeUnrelatedFile(durable Position, wasClosed bool) error {
 	if r.file == nil {
 		return base.Errorf(base.CodeCorrupt, "the file is missing, but its log continues from index %d: put it back, or restore a backup", durable.Index)
 	}
 	if err := pagefile.CheckGeometry(r.file); err != nil {
 		return err
+	}
+	if header, err := pagefile.ReadHeader(r.file); err != nil {
+		return err
+	} else if !header.HasLabel() && !wasClosed {
+		return base.Errorf(base.CodeCorrupt, "another program has rewritten the file since a crash, as VACUUM does, so it can lack commits of the log; "+
+			"without another replica, restore a backup, or run `callkernel adopt` to keep only the commits that the file has")
 	}
 	return base.Errorf(base.CodeCorrupt, "%w: its log continues from index %d", ErrOtherDatabase, durable.Index)
 }
@@ -199,7 +207,8 @@ func (r *Replica) detectForeignChanges() error {
 			return pagefile.StampFirstPage(r.file)
 		case result.InvalidBytes > maxForeignBytes:
 			return base.Errorf(base.CodeInvalidArgument, "another program has written %d MiB to the replica, and at most %d MiB can be replicated that way: "+
-				"move the file away, so that it is restored from the other replicas, and use Kernel.Migrate", result.InvalidBytes>>20, maxForeignBytes>>20)
+				"move the file away, so that it is restored from the other replicas, and use Kernel.Migrate; for a single copy, run `callkernel adopt` instead",
+				result.InvalidBytes>>20, maxForeignBytes>>20)
 		default:
 			r.foreignChecksum = result.Checksum
 			return nil

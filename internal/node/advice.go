@@ -24,6 +24,9 @@ func (n *Node) explainReplica(status *replication.Status) string {
 		return status.Problem + " " + n.suggestConflictRepair(status)
 	case status.HasLocalFault:
 		return status.Problem
+	case !status.HasData && n.hasAnyRewrittenFile(status.Instance) && !n.isHeldElsewhere(status.Instance):
+		return fmt.Sprintf("No replica that responds continues its log, because another program has rewritten the files, as VACUUM does. "+
+			`Start every node, and then run "callkernel force %s" to continue from the latest file.`, status.Instance)
 	case !status.HasQuorum && n.findOtherRunner(status.Instance) != "":
 		return fmt.Sprintf("Node %s runs the instance without this replica. If that lasts, check the network between the two nodes, "+
 			"or finish their upgrade.", n.findOtherRunner(status.Instance))

@@ -18,8 +18,12 @@ import (
 
 // classifyDatabaseFiles precedes the opening of the log. It records the restored files among those of instances, and returns the empty ones.
 func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ error) {
-	versions := map[string]engine.FileVersion{}
+	versions, rewritten := map[string]engine.FileVersion{}, map[string]engine.FileVersion{}
 	for _, name := range instances {
+		if version, isRewritten := engine.ReadRewrittenVersion(n.getDatabasePath(name), name, n.options.Environment); isRewritten {
+			rewritten[name] = version
+			continue
+		}
 		kind, version, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment)
 		if kind != engine.ReplicaFile {
 			versions[name] = version
@@ -38,7 +42,7 @@ func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ erro
 			empty = append(empty, name)
 		}
 	}
-	n.update(func() { n.formation.files.versions = versions })
+	n.update(func() { n.formation.files.versions, n.formation.files.rewritten = versions, rewritten })
 	return empty, nil
 }
 
@@ -47,6 +51,7 @@ func (n *Node) restoreGroups() {
 	if n.replicas == nil {
 		return
 	}
+	n.forgetReplacedFiles()
 	for _, name := range files.listInstances() {
 		isSetAside, _ := files.findFile(name)
 		isInUse := !isSetAside && n.statuses[name].HasData && n.statuses[name].AppliedIndex > 0

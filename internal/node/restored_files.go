@@ -21,10 +21,11 @@ type restoredFiles struct {
 	replication.Storage
 	node *Node
 
-	// versions describes the files at the start. hasTask and nextTaskTime belong to startSettingAside. Node.mutex guards these three.
-	versions     map[string]engine.FileVersion
-	hasTask      bool
-	nextTaskTime time.Duration
+	// versions describes the restored files at the start, and rewritten those of rewritten_files.go. hasTask and nextTaskTime belong to
+	// startSettingAside. Node.mutex guards these four.
+	versions, rewritten map[string]engine.FileVersion
+	hasTask             bool
+	nextTaskTime        time.Duration
 
 	// isRenaming is the lock of lockRenames.
 	isRenaming atomic.Bool

@@ -33,7 +33,8 @@ func (n *Node) GetStats() base.NodeStats {
 		replica := base.ReplicaStats{
 			Instance: status.Instance, Leader: status.Leader, Term: status.Term, Running: known.writer != nil, Copies: status.Copies,
 			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: n.explainReplica(&status),
-			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex, HasRestoredFile: n.hasRestoredFile(status.Instance),
+			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex,
+			HasRestoredFile: n.hasRestoredFile(status.Instance) || n.hasLatestRewrittenFile(status.Instance),
 		}
 		replica.PreviousLeader, replica.IsFailover = known.predecessor.node, known.predecessor.isServing
 		for _, member := range status.Members {

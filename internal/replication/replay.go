@@ -44,7 +44,7 @@ func ReplayLog(environment base.Environment, logDirectory, instance, path string
 		return ErrNotSoleVoter
 	}
 	g.commitWithoutRaft(g.log.getLastIndex())
-	if index, isClosed := database.ReadClosedIndex(path, environment); isClosed && index >= g.changeIndex {
+	if label, err := database.ReadLabel(path, environment); err == nil && label.IsClean && label.Position.Index >= g.changeIndex {
 		return nil
 	}
 	opened, err := n.options.Storage.Open(instance, g.Durable)

@@ -187,3 +187,18 @@ func TestReplicaIsStaleUnlessItReceivesCommits(t *testing.T) {
 		})
 	}
 }
+
+func TestForcedSoleVoterContinuesFromFileThatReplacedItsDatabase(t *testing.T) {
+	directory, path := buildDirectoryAfterPowerLoss(t)
+	v := openSoleVoter(t, directory)
+	v.requireRow()
+	v.mutex.Lock()
+	v.groups[0].Configuration.Continuation = 1
+	v.groups[0].logState()
+	v.unlock()
+	require.NoError(t, v.Close())
+	require.NoError(t, database.Adopt(path, base.Environment{}))
+	v = openSoleVoter(t, directory)
+	v.requireRow()
+	require.EqualValues(t, 2, v.GetGroupIdentity(soleInstance).Continuation)
+}
