@@ -25,7 +25,7 @@ type Instance struct {
 	// Shards lists the shards that the instance owns, as in "0-511,700". Each routing key belongs to
 	// one of a service's 1024 shards. A service's only instance owns them all by default. A service
 	// of several instances assigns either every shard exactly once, or none; with none, it takes no
-	// calls that have a routing key.
+	// calls that have a routing key. The shards cannot change after "callkernel init", so an instance that is added later has none.
 	Shards string `json:"shards,omitempty"`
 	// Zone optionally names the node's failure domain. The replicas of an instance are spread over zones and hosts.
 	Zone string `json:"zone,omitempty"`
@@ -39,7 +39,8 @@ type Service struct {
 	Replicas int `json:"replicas,omitempty"`
 	// Instances is a fixed number of instances, at most 1024, which the service's nodes divide among themselves.
 	// They are named "SERVICE.0", "SERVICE.1" and so on, and need [OpenNode]. The number cannot change later.
-	// Default: one instance for each listed node.
+	// Default: one instance for each listed node. A service that was created without Instances can later set it to the number of its
+	// instances, which keep their names and shards.
 	Instances int `json:"instances,omitempty"`
 	// Keyed splits the routing keys evenly among the Instances.
 	Keyed bool `json:"keyed,omitempty"`
@@ -59,10 +60,17 @@ type Directory struct {
 	// mutex serializes updates, so that an earlier read of the file never replaces a later one. It
 	// also guards the remaining fields.
 	mutex       sync.Mutex
-	history     directory.ServiceHistory
-	subscribers []*func()
+	subscribers []*directorySubscriber
 	// stopPolling ends pollLocks, which runs while a directory with a path has subscribers.
 	stopPolling context.CancelFunc
+}
+
+// directorySubscriber is a node that uses a Directory. Its functions run under Directory.mutex: they may read the directory, but must
+// not block, update it or unsubscribe.
+type directorySubscriber struct {
+	// checkUpdate can refuse new instances and services. onChange follows each change of those or of the locks.
+	checkUpdate func(*directory.Snapshot) error
+	onChange    func()
 }
 
 // NewDirectory returns a directory of instances, or an error that names the invalid one.
@@ -103,14 +111,15 @@ func LoadDirectory(path string) (*Directory, error) {
 }
 
 // AssignShards returns a copy of instances in which each service's shards are split evenly, in
-// order of instance name. The split depends on the set of instances, and the kernel moves no
-// application data: use it for a service's first deployment, and store the result.
+// order of instance name. The split depends on the set of instances, and a shard never changes its
+// instance: use it for a service's first deployment, and store the result.
 func AssignShards(instances ...Instance) []Instance {
 	return exportInstances(directory.AssignShards(importInstances(instances)...))
 }
 
 // Reload reads the file of [LoadDirectory] again and applies it to every kernel that uses d. After
-// an error, the last good directory stays in effect.
+// an error, the last good directory stays in effect. A node that uses d refuses a directory that contradicts the lock of its own
+// service. For other services, the lock decides the instances and shards.
 func (d *Directory) Reload() error {
 	if d.path == "" {
 		return base.Errorf(base.CodeInvalidArgument, "the directory has no file path; pass one to LoadDirectory")
@@ -163,33 +172,33 @@ func (d *Directory) updateSnapshot(buildSnapshot func() (*directory.Snapshot, er
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	snapshot, err := buildSnapshot()
-	if d.history == nil {
-		d.history = directory.ServiceHistory{}
-	}
-	if err == nil {
-		err = d.history.AddSnapshot(snapshot)
-	}
 	if err != nil {
 		return err
 	}
-	d.publishSnapshot(d.attachLocks(snapshot))
+	snapshot = d.attachLocks(snapshot)
+	for _, subscriber := range d.subscribers {
+		if err := subscriber.checkUpdate(snapshot); err != nil {
+			return err
+		}
+	}
+	d.publishSnapshot(snapshot)
 	return nil
 }
 
 // publishSnapshot requires d.mutex.
 func (d *Directory) publishSnapshot(snapshot *directory.Snapshot) {
 	d.snapshot.Store(snapshot)
-	for _, onChange := range d.subscribers {
-		(*onChange)()
+	for _, subscriber := range d.subscribers {
+		subscriber.onChange()
 	}
 }
 
-// subscribe registers onChange to be called after each update, in subscription order. onChange runs
-// under d.mutex: it may read d, but must not block, update d or unsubscribe.
-func (d *Directory) subscribe(onChange func()) (unsubscribe func()) {
+// subscribe adds a directorySubscriber. Subscribers are called in the order of their subscription.
+func (d *Directory) subscribe(checkUpdate func(*directory.Snapshot) error, onChange func()) (unsubscribe func()) {
+	added := &directorySubscriber{checkUpdate, onChange}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.subscribers = append(d.subscribers, &onChange); d.path != "" && d.stopPolling == nil {
+	if d.subscribers = append(d.subscribers, added); d.path != "" && d.stopPolling == nil {
 		var ctx context.Context
 		ctx, d.stopPolling = context.WithCancel(context.Background())
 		go d.pollLocks(ctx)
@@ -197,7 +206,7 @@ func (d *Directory) subscribe(onChange func()) (unsubscribe func()) {
 	return func() {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.subscribers = slices.DeleteFunc(d.subscribers, func(subscriber *func()) bool { return subscriber == &onChange })
+		d.subscribers = slices.DeleteFunc(d.subscribers, func(subscriber *directorySubscriber) bool { return subscriber == added })
 		if len(d.subscribers) == 0 && d.stopPolling != nil {
 			d.stopPolling()
 			d.stopPolling = nil

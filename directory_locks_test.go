@@ -17,7 +17,7 @@ func TestDirectoryPollsLockFiles(t *testing.T) {
 	polled, err := LoadDirectory(path)
 	require.NoError(t, err)
 	assert.Nil(t, polled.GetLock("a"))
-	defer polled.subscribe(func() {})()
+	defer polled.subscribe(acceptUpdate, func() {})()
 
 	writer, err := LoadDirectory(path)
 	require.NoError(t, err)

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 func TestFailedDirectoryUpdateKeepsLastGoodContent(t *testing.T) {
@@ -25,12 +27,14 @@ func TestFailedDirectoryUpdateKeepsLastGoodContent(t *testing.T) {
 	require.Equal(t, []Instance{{Name: "b", Service: "s", Address: "host:2"}}, loaded.ListInstances())
 }
 
+func acceptUpdate(*directory.Snapshot) error { return nil }
+
 func TestDirectoryNotifiesSubscribersInOrder(t *testing.T) {
 	shared, err := NewDirectory(Instance{Name: "old", Service: "s", Address: "host:1"})
 	require.NoError(t, err)
 	var events []string
 	subscribeAs := func(name string) func() {
-		return shared.subscribe(func() { events = append(events, name+" "+shared.getSnapshot().ListNames()[0]) })
+		return shared.subscribe(acceptUpdate, func() { events = append(events, name+" "+shared.getSnapshot().ListNames()[0]) })
 	}
 	subscribeAs("first")
 	unsubscribe := subscribeAs("second")

@@ -240,16 +240,17 @@ func TestChangedInstanceCountIsRefused(t *testing.T) {
 	s := newNodeService(t, 1, callkernel.Service{Instances: 2, Keyed: true})
 	s.startAllNodes()
 	s.waitForKernelCounts(1, 2)
-	require.NoError(t, s.nodes[0].Shutdown(s.ctx))
-	config, changed := s.configs[0], []callkernel.Service{{Name: "payments", Instances: 3, Keyed: true}}
+	config, changed := s.configs[0], []callkernel.Service{{Name: "payments", Instances: 3, Keyed: true, Replicas: 1}}
 	entries := config.Directory.ListInstances()
-	require.ErrorContains(t, config.Directory.ReplaceWithServices(changed, entries...), "has instances: 2 and keyed: true, which cannot change to 3")
+	const expectedText = `it sets "instances: 3" and "keyed: true", which cannot change; set "instances: 2"`
+	require.ErrorContains(t, config.Directory.ReplaceWithServices(changed, entries...), expectedText)
+	require.NoError(t, s.nodes[0].Shutdown(s.ctx))
 	var err error
 	config.Directory, err = callkernel.NewDirectoryWithServices(changed, entries...)
 	require.NoError(t, err)
 	_, err = callkernel.OpenNode(s.ctx, config)
-	require.ErrorIs(t, err, callkernel.ErrWrongDatabase)
-	assert.ErrorContains(t, err, "2 keyed instances")
+	require.ErrorIs(t, err, callkernel.ErrInvalidArgument)
+	assert.ErrorContains(t, err, expectedText)
 }
 
 func TestOpenNodeRejectsInvalidConfig(t *testing.T) {

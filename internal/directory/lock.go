@@ -41,11 +41,11 @@ type LockedInstance struct {
 // NewLock returns the lock that gives id to service as s describes it. s must have the service.
 func (s *Snapshot) NewLock(service string, id ServiceID) *Lock {
 	settings, names := s.services[service].settings, s.ListServiceNames(service)
-	lock := &Lock{Service: service, InstanceCount: settings.Instances, IsKeyed: settings.Keyed, ScheduleOwner: names[0], ID: id}
-	if owner, isSharded := s.GetOwner(service, 0); isSharded {
-		lock.ScheduleOwner = owner
+	lock := &Lock{Service: service, InstanceCount: settings.Instances, IsKeyed: settings.Keyed, ScheduleOwner: s.chooseScheduleOwner(service), ID: id}
+	if s.IsSeparated(service) {
+		lock.InstanceCount, lock.IsKeyed = 0, false
 	}
-	if settings.Instances == 0 {
+	if lock.InstanceCount == 0 {
 		for _, name := range names {
 			shards := s.GetShards(name)
 			lock.Instances = append(lock.Instances, LockedInstance{Name: name, Shards: shards.String()})

@@ -124,24 +124,6 @@ func (s Service) deriveInstances() []Instance {
 	return instances
 }
 
-// ServiceHistory holds the latest settings of every service that a series of snapshots has listed.
-type ServiceHistory map[string]Service
-
-// AddSnapshot returns an error, and adds nothing, if s changes how a service divides its data among instances.
-func (h ServiceHistory) AddSnapshot(s *Snapshot) error {
-	for _, name := range slices.Sorted(maps.Keys(s.services)) {
-		after := s.services[name].settings
-		if before, wasKnown := h[name]; wasKnown && (before.Instances != after.Instances || before.Keyed != after.Keyed) {
-			return base.Errorf(base.CodeInvalidArgument, "service %q has instances: %d and keyed: %t, which cannot change to %d and %t",
-				name, before.Instances, before.Keyed, after.Instances, after.Keyed)
-		}
-	}
-	for name, added := range s.services {
-		h[name] = added.settings
-	}
-	return nil
-}
-
 // GetOwner returns the instance of a counted service that owns shard, or that would if the service were keyed.
 func (s Service) GetOwner(shard int) string {
 	return s.formatInstanceName(((shard+1)*s.Instances - 1) / base.ShardCount)

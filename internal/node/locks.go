@@ -95,7 +95,7 @@ func (n *Node) checkLock(instance string) error {
 	if !n.usesLocks {
 		return nil
 	}
-	if err := n.checkDiskID(); err != nil {
+	if err := cmp.Or(n.checkDiskID(), n.checkLayout()); err != nil {
 		return err
 	}
 	if lock := n.getLock(); lock != nil && !lock.HasInstance(instance) && !lock.IsRemoved(instance) {
@@ -214,7 +214,7 @@ func (n *Node) readLocks(source *directory.Snapshot) directory.Locks {
 	}
 	lock := n.getLock()
 	if names := source.ListServiceNames(service); lock != nil && lock.InstanceCount == 0 {
-		lock = lock.WithInstances(names...)
+		lock = lock.WithInstances(n.options.GetDirectory().ListServiceNames(service)...)
 	} else if lock == nil && len(names) > 0 {
 		lock = source.NewLock(service, directory.DevelopmentID)
 	}
@@ -276,7 +276,7 @@ func (n *Node) explainOwnLock() string {
 	if n.getLock() == nil && n.options.GetDirectory().GetLocks()[n.options.Self.Service].Err != nil {
 		return n.explainLockErrors()
 	}
-	err := n.checkDiskID()
+	err := cmp.Or(n.checkDiskID(), n.checkLayout())
 	if n.getService().Instances == 0 {
 		err = n.checkLock(n.options.Self.Name)
 	}
