@@ -63,3 +63,28 @@ func (n *Node) ConfirmInstance(ctx context.Context, instance string) error {
 func (k *Kernel) ConfirmInstance(ctx context.Context, instance string) error {
 	return k.engine.Node.ConfirmInstance(ctx, instance)
 }
+
+// CreateSuccessor gives a retired instance of the node's service an empty database, as "callkernel retire" does after
+// [Kernel.RetirePeer] on every peer. incarnations are those by which the peers knew the lost database. It needs every node of the
+// service, is refused while one has a replica, and returns once the successor runs. The lock that it returns also keeps a peer that is
+// restored from an older backup from accepting the lost database. With Development, it returns no lock.
+func (n *Node) CreateSuccessor(ctx context.Context, instance string, incarnations ...string) (lock []byte, err error) {
+	return createSuccessor(ctx, n.runtime, instance, incarnations)
+}
+
+// CreateSuccessor is [Node.CreateSuccessor] for the node of this kernel.
+func (k *Kernel) CreateSuccessor(ctx context.Context, instance string, incarnations ...string) (lock []byte, err error) {
+	return createSuccessor(ctx, k.engine.Node, instance, incarnations)
+}
+
+func createSuccessor(ctx context.Context, runtime *node.Node, instance string, incarnations []string) ([]byte, error) {
+	retired, err := parseIncarnations(incarnations)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := runtime.CreateSuccessor(ctx, instance, retired)
+	if lock == nil {
+		return nil, err
+	}
+	return lock.Marshal(), nil
+}

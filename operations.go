@@ -138,17 +138,13 @@ func (k *Kernel) CancelDrain(ctx context.Context) error {
 }
 
 // RetirePeer declares that the database of the named instance is permanently lost. Open calls to it
-// become in doubt, that database is never accepted again, and a new one may take its name. It
+// become in doubt, that database is never accepted again, and [Node.CreateSuccessor] can replace it. It
 // returns the calls that became in doubt. If this instance may never have met that database, pass the
 // PeerStats.Incarnation by which other instances know it.
 func (k *Kernel) RetirePeer(ctx context.Context, instance string, incarnations ...string) ([]CallID, error) {
-	var retired []base.Incarnation
-	for _, text := range incarnations {
-		incarnation, err := strconv.ParseUint(text, 16, 64)
-		if err != nil || incarnation == 0 {
-			return nil, base.Errorf(CodeInvalidArgument, "incarnation %q is not a positive hexadecimal number", text)
-		}
-		retired = append(retired, base.Incarnation(incarnation))
+	retired, err := parseIncarnations(incarnations)
+	if err != nil {
+		return nil, err
 	}
 	var inDoubt []CallID
 	if err := k.engine.Apply(ctx, func(machine *protocol.Machine) (err error) {
@@ -158,6 +154,18 @@ func (k *Kernel) RetirePeer(ctx context.Context, instance string, incarnations .
 		return nil, err
 	}
 	return inDoubt, nil
+}
+
+func parseIncarnations(texts []string) ([]base.Incarnation, error) {
+	var parsed []base.Incarnation
+	for _, text := range texts {
+		incarnation, err := strconv.ParseUint(text, 16, 64)
+		if err != nil || incarnation == 0 {
+			return nil, base.Errorf(CodeInvalidArgument, "incarnation %q is not a positive hexadecimal number", text)
+		}
+		parsed = append(parsed, base.Incarnation(incarnation))
+	}
+	return parsed, nil
 }
 
 // Resolution is an operator's decision on a call that is in doubt.

@@ -12,6 +12,7 @@ import (
 type initializer interface {
 	InitService(ctx context.Context, options callkernel.InitOptions) ([]byte, error)
 	ConfirmInstance(ctx context.Context, instance string) error
+	CreateSuccessor(ctx context.Context, instance string, incarnations ...string) ([]byte, error)
 }
 
 func (p *process) getInitializer() initializer {
@@ -41,6 +42,14 @@ func (p *process) ConfirmInstance(ctx context.Context, request adminapi.ConfirmR
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
 	return struct{}{}, convertTimeout(ctx, p.getInitializer().ConfirmInstance(ctx, request.Instance))
+}
+
+// CreateSuccessor implements adminapi.NodeController.
+func (p *process) CreateSuccessor(ctx context.Context, request adminapi.SuccessorRequest) (adminapi.InitResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
+	defer cancel()
+	lock, err := p.getInitializer().CreateSuccessor(ctx, request.Instance, request.Incarnations...)
+	return adminapi.InitResult{Lock: string(lock)}, convertTimeout(ctx, err)
 }
 
 // convertTimeout gives a code to the error of a wait that ctx has ended.

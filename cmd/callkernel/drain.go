@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
-	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 type drainFlags struct {
@@ -118,19 +116,9 @@ func (f *drainFlags) recordRemovals(s *session, replies []adminapi.Reply[adminap
 			s.printNotice("Repeat the command with --directory to remove %s from its lock.", target.Name)
 			continue
 		}
-		lock, err := directory.LoadLock(s.directoryFile, target.Service)
-		if err == nil && (lock == nil || lock.ScheduleOwner == target.Name) { // The service sets Development, or ends with the instance.
-			continue
+		if err := s.removeFromLock(target); err != nil {
+			return err
 		}
-		if err == nil {
-			err = directory.SaveLock(s.directoryFile, lock.WithRemoved(target.Name))
-		}
-		if err != nil {
-			return fmt.Errorf("instance %s is drained, but not removed from its lock: %w. Repeat the command with a writable copy of "+
-				"the directory and its locks", target.Name, err)
-		}
-		s.printNotice("Instance %s is removed from %s. Delete its entry from the directory, distribute both files, and stop its node.",
-			target.Name, directory.GetLockPath(s.directoryFile, target.Service))
 	}
 	return nil
 }

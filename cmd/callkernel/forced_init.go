@@ -39,9 +39,9 @@ func (c *cli) initService(ctx context.Context, name string, isForced bool) error
 	}
 	options := node.Options{
 		Self: directory.Instance{Name: fmt.Sprintf("init-%016x", rand.Uint64()), Service: name}, ListenAddress: "localhost:0",
-		GetDirectory: func() *directory.Snapshot { return snapshot }, 
-		Subscribe: func(func(*directory.Snapshot) error, func()) func() { return func() {} },
-		Environment: base.GetEnvironment(ctx), Logger: slog.New(slog.DiscardHandler),
+		GetDirectory: func() *directory.Snapshot { return snapshot },
+		Subscribe:    func(func(*directory.Snapshot) error, func()) func() { return func() {} },
+		Environment:  base.GetEnvironment(ctx), Logger: slog.New(slog.DiscardHandler),
 	}
 	switch {
 	case c.isInsecure: // Plain TCP needs no credentials.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,18 +14,21 @@ import (
 )
 
 type retireFlags struct {
-	isDryRun, isConfirmed bool
-	incarnation           string
+	isDryRun, isConfirmed, removesName bool
+	incarnation                        string
+	wait                               time.Duration
 }
 
 func newRetireCommand(c *cli) *cobra.Command {
 	var flags retireFlags
 	command := &cobra.Command{
 		Use:   "retire INSTANCE",
-		Short: "Tell every peer that an instance's database is lost for good",
+		Short: "Declare an instance's database lost for good, and create an empty successor",
 		Long: `Tell every peer that an instance's database is lost for good. Calls that are bound to it become in doubt,
-that database is never accepted again, and a new one may take its name. This cannot be undone. Run the
-command again until every peer has answered.`,
+and that database is never accepted again. This cannot be undone.
+
+If the nodes of its service run, the instance gets an empty database under the same name, with the same shards.
+Otherwise start them and repeat the command. It also raises the instance's generation in the lock file.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.retireInstance),
@@ -32,6 +36,8 @@ command again until every peer has answered.`,
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the calls that would become in doubt and change nothing")
 	command.Flags().BoolVar(&flags.isConfirmed, "yes", false, "confirm the retirement")
 	command.Flags().StringVar(&flags.incarnation, "incarnation", "", "the `ID` of the lost database; required if it has replaced an earlier one")
+	command.Flags().BoolVar(&flags.removesName, "remove", false, "remove an instance without shards from its lock, instead of creating a successor")
+	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "how long to wait for the successor")
 	return command
 }
 
@@ -46,8 +52,14 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	if err := s.checkNoReplica(ctx, name); err != nil {
 		return err
 	}
-	s.selected = slices.DeleteFunc(s.selected, func(target adminapi.Target) bool { return target.Name == name })
-	if len(s.selected) == 0 {
+	lost, isListed := s.known.GetTarget(name)
+	if f.removesName && lost.Directory != nil {
+		if err := lost.Directory.CheckRemovable(name); err != nil {
+			return err
+		}
+	}
+	s.selected = slices.DeleteFunc(slices.Clone(s.selected), func(target adminapi.Target) bool { return target.Name == name })
+	if isOnlyInstance := isListed && len(s.known) == 1; len(s.selected) == 0 && !isOnlyInstance {
 		return newExitError(exitUsage, "no peer of %s is selected", name)
 	}
 	knowledge, err := s.collectPeerKnowledge(ctx, name)
@@ -68,6 +80,10 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 		return reply.Error != nil && knowledge.isRetired[reply.Instance]
 	})
 	failures := adminapi.ListFailures(replies)
+	var successorErr error
+	if !f.isDryRun && isListed && (len(failures) < len(replies) || len(replies) == 0) {
+		successorErr = f.replaceInstance(ctx, s, lost, knowledge.listUnknownIncarnations(""))
+	}
 	return cmp.Or(s.printResult(replies, func(p *printer) {
 		p.printRow("CALL IN DOUBT", "CALLER")
 		for _, reply := range replies {
@@ -81,7 +97,7 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 		} else {
 			p.printLine("%s is retired on %d of %d peers. End each call in doubt with 'callkernel resolve'.", name, len(replies)-len(failures), len(replies))
 		}
-	}), s.reportFailures(failures))
+	}), s.reportFailures(failures), successorErr)
 }
 
 // checkIncarnation protects a successor that restarts while the command is repeated for its predecessor.
@@ -103,8 +119,8 @@ func (s *session) checkNotRunning(ctx context.Context, name string) error {
 	if !ok {
 		return nil
 	}
-	switch _, err := target.Inspector.GetSummary(ctx); {
-	case err == nil:
+	switch summary, err := target.Inspector.GetSummary(ctx); {
+	case err == nil && summary.Mode != base.ModeWaiting: // A kernel without a database waits.
 		return newExitError(exitFailure, "instance %s is running, so it is not lost", name)
 	case base.GetCode(err) == base.CodePermissionDenied:
 		return err
@@ -115,8 +131,8 @@ func (s *session) checkNotRunning(ctx context.Context, name string) error {
 // checkNoReplica protects an instance that only lacks a majority.
 func (s *session) checkNoReplica(ctx context.Context, name string) error {
 	// The nodes of a lost instance need not answer, or be listed.
-	target, _ := s.known.GetTarget(name)
-	services := slices.DeleteFunc(slices.Clone(s.knownServices), func(service adminapi.Service) bool { return service.Name != target.Service })
+	target, isListed := s.known.GetTarget(name)
+	services := slices.DeleteFunc(slices.Clone(s.knownServices), func(service adminapi.Service) bool { return isListed && service.Name != target.Service })
 	replicas := adminapi.GroupReplicas(new(adminapi.Monitor).ListNodes(ctx, services...))[name]
 	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasData }); index >= 0 {
 		return newExitError(exitFailure, "node %s has a replica of instance %s, so that is not lost; continue from it with 'callkernel force' or "+

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	initRoute    = "POST /api/v1/node/init"
-	confirmRoute = "POST /api/v1/node/confirm"
+	initRoute      = "POST /api/v1/node/init"
+	confirmRoute   = "POST /api/v1/node/confirm"
+	successorRoute = "POST /api/v1/node/successor"
 )
 
 // ErrUnknownRoute is in the error of a request that the node's release does not serve.
@@ -39,6 +40,19 @@ type ConfirmRequest struct {
 	Instance string `json:"instance"`
 	// Timeout bounds the node's wait for the instance to become active.
 	Timeout time.Duration `json:"timeout_ns"`
+}
+
+// SuccessorRequest creates an empty database for Instance, whose peers have retired Incarnations.
+type SuccessorRequest struct {
+	Instance     string   `json:"instance"`
+	Incarnations []string `json:"incarnations,omitzero"`
+	// Timeout bounds the node's wait for the other nodes and for the successor.
+	Timeout time.Duration `json:"timeout_ns"`
+}
+
+// CreateSuccessor implements NodeController.
+func (c *Client) CreateSuccessor(ctx context.Context, request SuccessorRequest) (InitResult, error) {
+	return sendRequest[InitResult](ctx, c.extendTimeout(request.Timeout), successorRoute, request)
 }
 
 // InitService implements NodeController.

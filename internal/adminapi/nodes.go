@@ -54,6 +54,7 @@ type NodeController interface {
 	RecoverInstance(ctx context.Context, request RecoverRequest) (base.RecoveryReport, error)
 	InitService(ctx context.Context, request InitRequest) (InitResult, error)
 	ConfirmInstance(ctx context.Context, request ConfirmRequest) (struct{}, error)
+	CreateSuccessor(ctx context.Context, request SuccessorRequest) (InitResult, error)
 }
 
 // ForceRequest continues an instance that has no majority from the replica of the node that receives it.

@@ -90,6 +90,7 @@ func (s Server) NewHandler() http.Handler {
 		mux.Handle(recoverRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.RecoverInstance))))
 		mux.Handle(initRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.InitService))))
 		mux.Handle(confirmRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.ConfirmInstance))))
+		mux.Handle(successorRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.CreateSuccessor))))
 	}
 	board := &dashboard{server: s, monitor: Monitor{MaxWait: statusWait}}
 	for route, serve := range map[string]endpoint{

@@ -127,6 +127,8 @@ func TestSameInstanceAsFollowsEarlierCall(t *testing.T) {
 func TestSameInstanceAsReachesInstanceWhileShardHasNoOwner(t *testing.T) {
 	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
 	caller, callee, other, blocker := nodes[0], nodes[1], nodes[2], newLatch()
+	caller.Config.Directory = new(callkernel.Directory) // The nodes of the callee's service refuse the change below.
+	require.NoError(t, caller.Config.Directory.ReplaceWithServices(callee.Config.Directory.ListServices(), callee.Config.Directory.ListInstances()...))
 	startNode(caller)
 	startNode(callee, handleCharge, handleRefund)
 	startNode(other, handleRefund, handleLong(charge, blocker.blockAttempt))

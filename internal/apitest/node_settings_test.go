@@ -23,8 +23,8 @@ func TestNodeWithAMistypedInstanceCountReportsItAndRejoinsOnAnEmptyDisk(t *testi
 	cancel()
 	require.NoError(t, s.nodes[2].ShutdownForRestart(ended))
 	_, err = callkernel.OpenNode(s.ctx, correct)
-	require.ErrorIs(t, err, callkernel.ErrWrongDatabase)
-	require.ErrorContains(t, err, "4 keyed instances")
+	require.ErrorContains(t, err, `set "instances: 4"`)
+	require.ErrorContains(t, err, "an empty disk accepts this directory")
 	correct.DataDirectory = t.TempDir()
 	s.configs[2] = correct
 	s.startNode(2)

@@ -58,6 +58,9 @@ func (s *Snapshot) applyLayouts() {
 			continue
 		}
 		if cause := s.source.findContradiction(lock); cause != nil {
+			if lock.ID == DevelopmentID {
+				cause = fmt.Errorf("%w. With Development, the lock is on the node's disk, so an empty disk accepts this directory", cause)
+			}
 			found.contradiction = newContradictionError(name, cause)
 		}
 		for _, node := range found.nodes {

@@ -37,6 +37,10 @@ type Options struct {
 	Leadership *Leadership
 	// IsServiceRestored is that of protocol.Options.
 	IsServiceRestored bool
+	// Succession is used if the database is new.
+	Succession protocol.Succession
+	// NoteGeneration is that of protocol.Options. The writer calls it.
+	NoteGeneration func(instance string, generation uint16)
 	// SchemaVersion is stored with the application's first write. A database that has a higher one is refused.
 	SchemaVersion int
 	// GetMaxFormat returns the latest format that every node that can run the replicated database reads. The writer calls it.

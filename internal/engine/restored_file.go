@@ -64,7 +64,7 @@ func ClassifyFile(path, instance string, environment base.Environment) (_ FileKi
 	}
 	meta, isFound, err := store.NewReader(db).ReadMeta()
 	if isFound && err == nil {
-		version.Generation = protocol.GetGeneration(meta.Incarnation)
+		version.Generation = uint64(protocol.GetGeneration(meta.Incarnation))
 		version.LastCommit, err = store.NewReader(db).ReadLastCommit()
 	}
 	switch err = errors.Join(err, db.Close()); {

@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - Deployment changes once, from 0. Records with two different ids are never merged.
-//   - Formation, DatabaseFormat, IsRestored and Instances only grow.
+//   - Formation, DatabaseFormat, IsRestored, Instances, Generations and Retirements only grow.
 //   - Of two entries for a node, the one with the higher Version remains.
 package membership
 
@@ -90,6 +90,10 @@ type Record struct {
 	IsRestored bool `json:"is_restored,omitempty"`
 	// Instances lists, sorted, the instances of a service without an instance count whose group has existed.
 	Instances []string `json:"instances,omitempty"`
+	// Generations has the highest generation that each instance has run with, unless that is 0. It needs DatabaseFormat 8.
+	Generations map[string]uint16 `json:"generations,omitempty"`
+	// Retirements has the latest retirement of each instance. It needs DatabaseFormat 8.
+	Retirements map[string]Retirement `json:"retirements,omitempty"`
 	// Nodes is sorted by name.
 	Nodes []Node `json:"nodes"`
 }
@@ -121,7 +125,7 @@ func (r Record) Encode() (encoded []byte, digest uint64) {
 // Equals reports whether the records have the same content.
 func (r Record) Equals(other Record) bool {
 	return r.Deployment == other.Deployment && r.Formation == other.Formation && r.DatabaseFormat == other.DatabaseFormat &&
-		r.IsRestored == other.IsRestored && slices.Equal(r.Instances, other.Instances) &&
+		r.IsRestored == other.IsRestored && slices.Equal(r.Instances, other.Instances) && r.hasEqualGenerations(other) &&
 		slices.EqualFunc(r.Nodes, other.Nodes, func(a, b Node) bool { return a.Name == b.Name && compareEntries(a, b) == 0 })
 }
 
@@ -203,6 +207,8 @@ func (r Record) Merge(other Record) Record {
 		DatabaseFormat: max(r.DatabaseFormat, other.DatabaseFormat),
 		IsRestored:     r.IsRestored || other.IsRestored,
 		Instances:      slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Instances, other.Instances)))),
+		Generations:    mergeMaps(r.Generations, other.Generations, cmp.Compare),
+		Retirements:    mergeMaps(r.Retirements, other.Retirements, compareRetirements),
 		Nodes:          dropOldestDeadNodes(nodes),
 	}
 }

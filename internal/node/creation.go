@@ -27,7 +27,8 @@ func (n *Node) listMissingInstances() []string {
 func (n *Node) createGroups() {
 	n.restoreGroups()
 	state := &n.formation
-	if !n.hasRecord() || n.record.Formation != membership.Forming && len(state.restored)+len(state.requested) == 0 && state.ownCreation == 0 {
+	if !n.hasRecord() || n.record.Formation != membership.Forming && len(state.restored)+len(state.requested) == 0 && state.ownCreation == 0 &&
+		!n.awaitsAnySuccessor() {
 		return
 	}
 	missing := n.listMissingInstances()
@@ -85,7 +86,7 @@ func (n *Node) listCreatableInstances(missing []string) []string {
 		if slices.Contains(n.formation.restored, name) {
 			return n.chooseRestorer(name, true, restorers[name]) != self
 		}
-		return !isForming || len(restorers[name]) > 0 || n.targets.orders[name][0] != self
+		return !isForming && !n.record.AwaitsSuccessor(name) || len(restorers[name]) > 0 || n.targets.orders[name][0] != self
 	})
 }
 

@@ -268,6 +268,7 @@ func (n *Node) reconcileRecord(isTick bool) {
 		n.advanceFormation()
 	}
 	n.raiseDatabaseFormat()
+	n.acceptRecordedGenerations()
 	n.updateOwnEntry()
 	if isTick {
 		n.updateEntriesOfOlderNodes()

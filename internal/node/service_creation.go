@@ -48,6 +48,8 @@ type initReport struct {
 type initState struct {
 	// calls are those of InitService that wait. The node publishes the request of the first.
 	calls []*initCall
+	// successorCallCount counts the calls of CreateSuccessor that wait.
+	successorCallCount int
 	// initializer and request are the request in effect, or zero.
 	initializer string
 	request     initRequest
@@ -187,7 +189,7 @@ func (n *Node) discardRecord() {
 func (n *Node) adoptLock() {
 	lock := n.getBindingLock()
 	isExisting := n.holdsData() || n.isRecovering || n.formation.ownCreation == replication.AdoptDatabase ||
-		lock != nil && (n.getService().Instances == 0 || len(n.formation.restored) > 0)
+		lock != nil && (n.getService().Instances == 0 || len(n.formation.restored) > 0 || n.init.successorCallCount > 0)
 	if n.record.Formation == membership.Unformed && isExisting {
 		n.adoptFormedService()
 	}
@@ -233,6 +235,8 @@ func (n *Node) isNewInstance(instance string) bool {
 	switch lock := n.getBindingLock(); {
 	case n.record.Deployment == 0:
 		return false
+	case n.record.AwaitsSuccessor(instance):
+		return true
 	case n.options.IsDevelopment && !isCounted:
 		return !n.record.HasInstance(instance) || n.getReplicaCount() == 1
 	case n.options.IsDevelopment:

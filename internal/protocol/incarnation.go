@@ -3,7 +3,6 @@ package protocol
 import (
 	"errors"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,15 +21,6 @@ const (
 
 var errIncarnationReplaced = errors.New("this instance took a new incarnation")
 
-// DrawIncarnation returns a random incarnation that succeeds predecessors.
-func DrawIncarnation(random *rand.Rand, predecessors ...base.Incarnation) base.Incarnation {
-	var generation base.Incarnation
-	if len(predecessors) > 0 {
-		generation = slices.Max(predecessors)>>incarnationRandomBits + 1
-	}
-	return generation<<incarnationRandomBits | base.Incarnation(1+random.Uint64N(1<<incarnationRandomBits-1))
-}
-
 // addPredecessors records that this database replaces incarnations.
 func (m *Machine) addPredecessors(incarnations ...base.Incarnation) {
 	for _, incarnation := range incarnations {
@@ -47,7 +37,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	m.addPredecessors(m.meta.Incarnation)
 	m.addPredecessors(known...)
 	previous, meta := m.meta.Incarnation, m.editMeta()
-	meta.Incarnation = DrawIncarnation(m.random, meta.Predecessors...)
+	meta.Incarnation = Succession{m.getMinGeneration(m.self.Name) + 1, meta.Predecessors}.DrawIncarnation(m.random)
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
 	meta.Shards = record.ShardState{IsTracked: true} // The backup may precede a shard move of release b445def9.
 	m.fencing.RequireConfirmations(nil)              // The new incarnation has no commit to lose.
@@ -107,13 +97,13 @@ func (m *Machine) inheritCall(c *call) {
 // computeFirstRevision returns the lowest revision of an inherited call. If one backup is restored twice and
 // no peer that answers knows the first recovery, the generation repeats, and only the clock orders the two.
 func (m *Machine) computeFirstRevision() uint64 {
-	return GetGeneration(m.meta.Incarnation)<<revisionBits + uint64(max(time.Duration(m.now.Wall).Milliseconds(), 0))
+	return uint64(GetGeneration(m.meta.Incarnation))<<revisionBits + uint64(max(time.Duration(m.now.Wall).Milliseconds(), 0))
 }
 
 // GetFailureRevisionFloor returns the start of the revisions that a database reports for its failed and cancelled calls. A recovery
 // does not rewrite those calls, although the lost commits may have raised their revisions with a re-drive.
 func GetFailureRevisionFloor(incarnation base.Incarnation) uint64 {
-	return GetGeneration(incarnation) << revisionBits
+	return uint64(GetGeneration(incarnation)) << revisionBits
 }
 
 // GetFailureRevisionFloor is the function of that name for this database.
@@ -124,9 +114,4 @@ func (m *Machine) GetFailureRevisionFloor() uint64 {
 // RaiseRevision moves revision into the range that starts at floor, unless it is there already.
 func RaiseRevision(revision, floor uint64) uint64 {
 	return max(revision, floor+revision%(1<<revisionBits))
-}
-
-// GetGeneration returns a number that is higher for incarnation than for any of its predecessors.
-func GetGeneration(incarnation base.Incarnation) uint64 {
-	return uint64(incarnation >> incarnationRandomBits)
 }

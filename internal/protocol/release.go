@@ -59,6 +59,7 @@ func (m *Machine) Release() {
 		return
 	}
 	out := &m.outputs
+	m.publishOwnGeneration()
 	m.updateOfferedVersion()
 	m.advanceHandshakes()
 	if canExecute := m.canExecute(); canExecute != out.couldExecute {

@@ -43,8 +43,14 @@ func (m *Machine) RetirePeer(name string, incarnations ...base.Incarnation) ([]b
 	if len(p.channels) == 0 && len(incarnations) == 0 {
 		m.createChannel(p, 0) // Only records the retirement.
 	}
+	inDoubt := m.retireIncarnations(p, incarnations...)
+	m.publishGeneration(name, getSuccessorGeneration(p.listRetiredIncarnations()))
+	return inDoubt, nil
+}
+
+// retireIncarnations retires the live channel of p, and stores incarnations as retired too.
+func (m *Machine) retireIncarnations(p *peer, incarnations ...base.Incarnation) (inDoubt []base.CallID) {
 	const reason = "was retired as lost"
-	var inDoubt []base.CallID
 	if ch := p.getLiveChannel(); ch != nil {
 		inDoubt = m.retireChannel(ch, reason)
 	}
@@ -53,7 +59,7 @@ func (m *Machine) RetirePeer(name string, incarnations ...base.Incarnation) ([]b
 			m.retireChannel(m.createChannel(p, incarnation), reason)
 		}
 	}
-	return inDoubt, nil
+	return inDoubt
 }
 
 // retireChannel ends all messages on ch. Its open calls become in doubt, since "failed" would

@@ -1,0 +1,122 @@
+package integration_test
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+func getLockedGeneration(t *testing.T, content []byte, instance string) uint16 {
+	t.Helper()
+	lock, err := directory.ParseLock("lock", content)
+	require.NoError(t, err)
+	return lock.Generations[instance]
+}
+
+func (s *ledgerService) getIncarnation(instance string) (incarnation string) {
+	s.useKernel(instance, func(k *callkernel.Kernel) error {
+		stats, err := k.GetStats(s.ctx)
+		incarnation = stats.Incarnation
+		return err
+	})
+	return incarnation
+}
+
+func (s *ledgerService) waitForOpenGate() {
+	s.waitUntil("every node has database format 8", func() bool {
+		return !slices.ContainsFunc(s.listStats(), func(stats callkernel.NodeStats) bool { return stats.Membership.DatabaseFormat < record.Format8 })
+	})
+}
+
+func TestRetiredInstanceGetsOneEmptySuccessor(t *testing.T) {
+	runOnLayouts(t, func(t *testing.T, s *ledgerService, all []int) {
+		s.startNodes(all...)
+		s.initLedger(0)
+		s.waitForKernels()
+		instance := "ledger-0"
+		if s.settings.Instances > 0 {
+			instance = "ledger.0"
+		}
+		for expectedGeneration := range uint16(2) {
+			s.backUpRow(instance)
+			lost := s.getIncarnation(instance)
+			s.waitUntil("a replica prevents a successor", func() bool {
+				_, err := s.nodes[0].CreateSuccessor(s.ctx, instance, lost)
+				return callkernel.GetCode(err) == callkernel.CodeInvalidArgument
+			})
+			s.replaceDisks(all...)
+			s.requireFor(time.Second, "nothing starts empty", func() bool { return s.countReplicas(hasReplicaData) == 0 })
+
+			lock, err := s.nodes[0].CreateSuccessor(s.ctx, instance, lost)
+			require.NoError(t, err)
+			require.Equal(t, expectedGeneration+1, getLockedGeneration(t, lock, instance))
+			require.Zero(t, s.countBackedUpRows(instance))
+			require.Equal(t, 1, s.countKernels())
+		}
+	})
+}
+
+// The retirement is in neither database, and the retired node has the lock from before it.
+func TestLockKeepsRestoredPeerFromAcceptingRetiredDatabase(t *testing.T) {
+	t.Parallel()
+	s, earlierLock := formShardedLedger(t, 3, callkernel.Service{Replicas: 1})
+	s.submitEntry(0, submittedKey)
+	s.waitForOpenGate()
+	s.shutDownNodes(s.ctx, 0, 1, 2)
+	lock, err := directory.ParseLock("lock", earlierLock)
+	require.NoError(t, err)
+	s.configs[1].Directory = s.copyDirectory(earlierLock)
+	s.configs[0].Directory = s.copyDirectory(lock.WithGeneration("ledger-1", 1).Marshal())
+	s.startNodes(0, 1)
+	s.useKernel("ledger-0", func(k *callkernel.Kernel) error {
+		return k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			_, err := recordEntry.Call(ctx, tx, 5, callkernel.WithRoutingKey(submittedKey))
+			return err
+		})
+	})
+	s.waitForReplicaProblem("ledger-1", "has retired its incarnation", 1)
+}
+
+func TestRecoveryRaisesGenerationWithoutNewLock(t *testing.T) {
+	t.Parallel()
+	s, earlierLock := formShardedLedger(t, 3, callkernel.Service{Replicas: 1})
+	s.submitEntry(0, submittedKey)
+	s.waitForOpenGate()
+	backup := s.backUpRow("ledger-1")
+	s.shutDownNodes(s.ctx, 1)
+	originalDisk := t.TempDir()
+	require.NoError(t, os.Rename(s.configs[1].DataDirectory, originalDisk+"/data"))
+	s.writeDatabaseFile(1, "ledger-1", backup)
+	_, err := callkernel.Recover(s.ctx, callkernel.Config{
+		Instance: "ledger-1", Path: s.getDatabasePath(1, "ledger-1"), Directory: s.directory, Insecure: true, Logger: s.configs[1].Logger,
+	}, callkernel.RecoverOptions{Timeout: time.Minute, Force: true})
+	require.NoError(t, err)
+	s.startNodes(1)
+	require.Equal(t, 1, s.countBackedUpRows("ledger-1"))
+
+	s.waitUntil("another node has the generation", func() bool {
+		lock, err := s.nodes[2].InitService(s.ctx, callkernel.InitOptions{})
+		return err == nil && getLockedGeneration(t, lock, "ledger-1") == 1
+	})
+	s.shutDownNodes(s.ctx, 0, 1, 2)
+	s.useNewDirectory(earlierLock)
+	s.startNodes(2)
+	lock, err := s.nodes[2].InitService(s.ctx, callkernel.InitOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, getLockedGeneration(t, lock, "ledger-1"), "an earlier lock has lowered the generation")
+
+	s.deleteDisk(1)
+	require.NoError(t, os.Rename(originalDisk+"/data", s.configs[1].DataDirectory))
+	s.configs[1].Directory = s.copyDirectory(lock)
+	s.abortNodes(2)
+	s.startNodes(1)
+	s.waitForReplicaProblem("ledger-1", "has given the instance generation 1", 1)
+}

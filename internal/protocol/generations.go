@@ -1,0 +1,85 @@
+package protocol
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+// Each recovery and retirement raises the generation of an instance. The lock of its service has a lower bound, which is stored
+// outside every database. So even a peer that was restored from an older backup refuses a database that has been given up.
+
+// Succession describes the new database of a retired instance. The zero value is that of an instance's first database.
+type Succession struct {
+	Generation   uint16
+	Predecessors []base.Incarnation
+}
+
+// DrawIncarnation returns a random incarnation that has at least s.Generation, and a higher one than each of s.Predecessors.
+func (s Succession) DrawIncarnation(random *rand.Rand) base.Incarnation {
+	generation := max(s.Generation, getSuccessorGeneration(s.Predecessors))
+	return base.Incarnation(generation)<<incarnationRandomBits | base.Incarnation(1+random.Uint64N(1<<incarnationRandomBits-1))
+}
+
+// GetGeneration returns the generation with which incarnation was drawn.
+func GetGeneration(incarnation base.Incarnation) uint16 {
+	return uint16(incarnation >> incarnationRandomBits)
+}
+
+func getSuccessorGeneration(predecessors []base.Incarnation) uint16 {
+	if len(predecessors) == 0 {
+		return 0
+	}
+	return GetGeneration(slices.Max(predecessors)) + 1
+}
+
+// getMinGeneration returns the lower bound of the generation of instance.
+func (m *Machine) getMinGeneration(instance string) uint16 {
+	listed, _ := m.directory.GetInstance(instance)
+	if lock := m.directory.GetLock(listed.Service); lock != nil {
+		return lock.Generations[instance]
+	}
+	return 0
+}
+
+// isSuperseded reports whether a later database of instance exists or has been admitted. The predecessors count, because release
+// b445def9 drew the empty successor of a retired database with generation 0.
+func (m *Machine) isSuperseded(instance string, incarnation base.Incarnation, predecessors []base.Incarnation) bool {
+	return max(GetGeneration(incarnation), getSuccessorGeneration(predecessors)) < m.getMinGeneration(instance)
+}
+
+func (m *Machine) fenceIfSuperseded() {
+	if m.isSuperseded(m.self.Name, m.meta.Incarnation, m.meta.Predecessors) && !m.meta.HasLostCommits() {
+		m.applyFence(fmt.Sprintf("a recovery or retirement has given the instance generation %d, and this database has %d",
+			m.getMinGeneration(m.self.Name), GetGeneration(m.meta.Incarnation)))
+	}
+}
+
+// retireIfSuperseded retires the database that sent hello, unless the live channel of p is that of another one, which refuses it
+// already. At wire version 5, the sender can be a successor of release b445def9 that has yet to learn its predecessors.
+func (m *Machine) retireIfSuperseded(p *peer, hello *wire.Hello) {
+	if hello.MaxVersion < wire.Version6 || p.name == m.self.Name || !m.isReady() || !m.isSuperseded(p.name, hello.Incarnation, hello.Predecessors) {
+		return
+	}
+	if live := p.getLiveChannel(); live == nil || live.Incarnation == hello.Incarnation || slices.Contains(hello.Predecessors, live.Incarnation) {
+		m.retireIncarnations(p, hello.Incarnation)
+	}
+}
+
+// publishGeneration reports generation as a lower bound for instance.
+func (m *Machine) publishGeneration(instance string, generation uint16) {
+	if m.noteGeneration != nil && generation > m.getMinGeneration(instance) {
+		m.noteGeneration(instance, generation)
+	}
+}
+
+// publishOwnGeneration reports each committed generation of this database once, since the record of its service may lack it.
+func (m *Machine) publishOwnGeneration() {
+	if generation := GetGeneration(m.meta.Incarnation); m.noteGeneration != nil && generation > m.publishedGeneration {
+		m.publishedGeneration = generation
+		m.noteGeneration(m.self.Name, generation)
+	}
+}
