@@ -20,6 +20,6 @@ repeated key would deny a call that exists. A listed method without a hook fails
 
 A hook that b445def9 has deferred is decided once, by the registrations of the release that runs the instance when its entry is due, which is within an hour.
 
-**Cost.** A program that submits a method with a hook must add one line. The checksum, the exchange of hook lists, `--abandon-deferred-hooks` and `Kernel.AbandonDeferredHooks` are gone.
+**Cost.** A program that submits a method with a hook must add one line. That is common: four harnesses and six scenarios in `testdata/bugs` needed it, and the example application did not. The checksum, the exchange of hook lists, `--abandon-deferred-hooks` and `Kernel.AbandonDeferredHooks` are gone.
 
 **Tests.** `TestOnResultOfSubmitterOutlastsRollingDeploy`, `TestSubmitRefusesUndeclaredResultHook`, `TestResultHooksMustMatchSetup`, `TestDeferredHookOfEarlierReleaseIsDecidedOnce`.

@@ -58,7 +58,7 @@ func TestTimeoutOfSubmittedCallStartsAfterDelay(t *testing.T) {
 	s := newNodeService(t, 3, callkernel.Service{Instances: 1})
 	s.startAllNodes()
 	for index, node := range s.nodes {
-		id, err := charge.Submit(s.ctx, node, fmt.Sprint("delayed-", index), index, callkernel.WithDelay(time.Hour), callkernel.WithTimeout(time.Nanosecond))
+		id, err := charge.Submit(s.ctx, node, fmt.Sprint(index), index, callkernel.WithDelay(time.Hour), callkernel.WithTimeout(time.Nanosecond))
 		require.NoError(t, err)
 		s.chargeAmount(index, fmt.Sprint("later-", index), 100)
 		status, err := node.GetStatus(s.ctx, id)

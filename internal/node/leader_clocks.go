@@ -82,12 +82,13 @@ func (r clockReading) getLowerBound(local time.Duration) time.Duration {
 
 // addLeaderClock replaces the clock that was read longest ago if there are too many.
 func (n *Node) addLeaderClock(processID uint64) *leaderClock {
-	clocks, added := n.requests.leaderClocks, &leaderClock{processID: processID}
-	if len(clocks) == maxLeaderClockCount {
-		slices.SortStableFunc(clocks, func(a, b *leaderClock) int { return cmp.Compare(b.nextReadTime, a.nextReadTime) })
-		clocks = clocks[:len(clocks)-1]
+	added := &leaderClock{processID: processID}
+	if clocks := n.requests.leaderClocks; len(clocks) < maxLeaderClockCount {
+		n.requests.leaderClocks = append(n.requests.leaderClocks, added)
+	} else {
+		slices.SortStableFunc(clocks, func(a, b *leaderClock) int { return cmp.Compare(a.nextReadTime, b.nextReadTime) })
+		clocks[0] = added
 	}
-	n.requests.leaderClocks = append(clocks, added)
 	return added
 }
 

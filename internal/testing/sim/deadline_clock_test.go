@@ -58,6 +58,17 @@ func (f *fleet) checkEndTime(deadline time.Duration, expectedCount int, countOpe
 	return nil
 }
 
+// countUncancelledCalls counts the calls of soleInstance among ids that are open without a cancel request.
+func (f *fleet) countUncancelledCalls(ids []callkernel.CallID) (count int) {
+	leader := f.findActivation(soleInstance)
+	for _, id := range ids {
+		if status, err := leader.kernel.GetStatus(leader.ctx, id); err != nil || !status.State.IsFinal() && !status.CancelRequested {
+			count++
+		}
+	}
+	return count
+}
+
 func TestCallerKeepsTimeoutsThroughFailoversBetweenWrongClocks(t *testing.T) {
 	for _, finalOffset := range []time.Duration{-30 * time.Hour, 30 * time.Hour} {
 		t.Run(finalOffset.String(), func(t *testing.T) {
@@ -84,15 +95,7 @@ func TestCallerKeepsTimeoutsThroughFailoversBetweenWrongClocks(t *testing.T) {
 				if err := f.failOverBetweenWrongClocks(finalOffset); err != nil {
 					return err
 				}
-				return f.checkEndTime(deadline, len(ids), func(callkernel.Stats) (count int) {
-					leader := f.findActivation(soleInstance)
-					for _, id := range ids {
-						if status, err := leader.kernel.GetStatus(leader.ctx, id); err != nil || !status.State.IsFinal() && !status.CancelRequested {
-							count++
-						}
-					}
-					return count
-				})
+				return f.checkEndTime(deadline, len(ids), func(callkernel.Stats) int { return f.countUncancelledCalls(ids) })
 			})
 		})
 	}
