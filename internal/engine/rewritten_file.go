@@ -26,7 +26,7 @@ func ReadRewrittenVersion(path, instance string, environment base.Environment) (
 	err = reader.Read(context.Background(), func(querier database.Querier) (err error) {
 		var isFound bool
 		if meta, isFound, err = store.NewReader(querier).ReadMeta(); isFound && err == nil {
-			version.Generation = protocol.GetGeneration(meta.Incarnation)
+			version.Generation = uint64(protocol.GetGeneration(meta.Incarnation))
 			version.LastCommit, err = store.NewReader(querier).ReadLastCommit()
 		}
 		return err
