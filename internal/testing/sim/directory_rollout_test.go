@@ -27,6 +27,7 @@ func TestFailoverOfPeerToNodeWithEarlierDirectoryKeepsDrain(t *testing.T) {
 		if err := drained.kernel.Drain(drained.ctx); err != nil {
 			return err
 		}
+		reloaded.OverrideLock("trucks", o.GetLock("trucks").WithRemoved("trucks-4"))
 		o.PublishDirectory(slices.Delete(o.Directory(), 4, 5))
 		o.reloadDirectory(reloaded)
 		o.Sleep(time.Second)

@@ -82,7 +82,8 @@ func (o *operator) announceFault(target *node, name string) {
 
 func (o *operator) drawFileIdentity() string { return fmt.Sprint("copy-", o.Random().Uint64()) }
 
-// replaceFiles kills the target, records the rows that source lacks, and gives its disk files.
+// replaceFiles kills the target, records the rows that source lacks, and gives its disk files. For nil, that is the empty file
+// which an operator without a backup restores.
 func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
 	target, ctx := source.target, o.Controller().Context()
 	target.Kill()
@@ -96,6 +97,9 @@ func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
 		member.MessageFaults.ForgetCaptures(target.Name)
 	}
 	target.MessageFaults.ForgetCaptures(netfault.AllPeers)
+	if files == nil {
+		files = disk.Snapshot{cluster.DatabasePath: {}}
+	}
 	defer target.Disk.RestoreSnapshot(files)
 	return target.inspectDatabase(func(db *database.DB) error {
 		return db.View(ctx, func(tx *database.Tx) error { return workload.ReadLostRows(ctx, tx, source.rowCount, o) })
@@ -141,7 +145,7 @@ func (o *operator) restoreInPlace(source *backup) error {
 // forceConfirmation acts as an operator who wrongly overrides the wait for silent peers.
 func (n *node) forceConfirmation() {
 	if process := n.Process; process != nil && process.Kernel != nil {
-		process.Go(func() { _ = process.Kernel.ForceInitService(process.Context()) }) // A fence or a crash can end it.
+		process.Go(func() { _ = process.Kernel.ConfirmInstance(process.Context(), n.Name) }) // A fence or a crash can end it.
 	}
 }
 

@@ -56,6 +56,8 @@ type machine struct {
 	announcesRestart bool
 	// shutdownErr is the result of the latest Node.Shutdown.
 	shutdownErr error
+	// isForeign says that the node belongs to another deployment, whose kernels neither succeed the fleet's nor run its clients.
+	isForeign bool
 	// beforeSetup, unless nil, is the first step of NodeConfig.Setup.
 	beforeSetup func(context.Context, *callkernel.Kernel) error
 }
@@ -179,7 +181,7 @@ func (f *fleet) configureNode(m *machine, process *cluster.Process, config *call
 				return err
 			}
 		}
-		return f.setUpKernel(ctx, process, kernel, version)
+		return f.setUpKernel(ctx, process, kernel, version, m.isForeign)
 	}
 	environment.LookupHost = func(context.Context, string) ([]string, error) {
 		switch {
@@ -197,7 +199,7 @@ func (f *fleet) configureNode(m *machine, process *cluster.Process, config *call
 	}
 }
 
-func (f *fleet) setUpKernel(ctx context.Context, process *cluster.Process, kernel *callkernel.Kernel, version int) (err error) {
+func (f *fleet) setUpKernel(ctx context.Context, process *cluster.Process, kernel *callkernel.Kernel, version int, isForeign bool) (err error) {
 	self, started := kernel.Instance(), &activation{process: process, kernel: kernel, ctx: ctx}
 	environment := fleetEnvironment{appEnvironment{simulation: f.simulation, process: process}, started}
 	environment.Runtime = workload.NewRuntime(process, func() {
@@ -210,7 +212,7 @@ func (f *fleet) setUpKernel(ctx context.Context, process *cluster.Process, kerne
 	if started.app, err = workload.New(ctx, kernel, config); err != nil {
 		return err
 	}
-	if err := setUpSubmissions(ctx, kernel, version); err != nil || !process.IsAlive() {
+	if err := setUpSubmissions(ctx, kernel, version); err != nil || !process.IsAlive() || isForeign {
 		return err
 	}
 	// The commits above follow everything in previous, but a paused process can learn of them after a later kernel has started.

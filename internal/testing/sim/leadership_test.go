@@ -362,8 +362,7 @@ func TestFirstHandshakeFollowsFailover(t *testing.T) {
 		for _, instance := range f.Instances {
 			instance.Start()
 		}
-		f.Sleep(time.Second)
-		if err := errors.Join(f.runOnNode(f.machines[0], forceInitService), f.waitUntilSettled(f.checkBalanced)); err != nil {
+		if err := f.waitUntilSettled(f.checkBalanced); err != nil {
 			return err
 		}
 		leader := f.findPreferredMachine()

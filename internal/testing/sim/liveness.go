@@ -73,11 +73,11 @@ func (h *healedSubset) findNode(name string) *node {
 	return nil
 }
 
-// forceConfirmations does what "callkernel status" advises for an instance that waits for a peer outside the subset: a new one, or a
-// single copy after a power loss. Those are the only waits that may involve such a peer.
+// forceConfirmations does what "callkernel status" advises for an instance that waits for a peer outside the subset. Only a
+// single copy after a power loss may do that.
 func (h *healedSubset) forceConfirmations() {
 	for _, member := range h.nodes {
-		if member.hasCommitted && member.Disk.PowerLossCount == 0 {
+		if member.Disk.PowerLossCount == 0 {
 			continue
 		}
 		if stats, err := member.GetStats(); err == nil && stats.Mode == callkernel.ModeUnconfirmed && len(h.nodes) < len(h.simulation.nodes) {

@@ -28,8 +28,6 @@ type node struct {
 	isReplicated bool
 	// isLeaving stops the node's load, for a scale-in.
 	isLeaving bool
-	// hasCommitted says that the application has set up its tables, so the database is no longer new.
-	hasCommitted bool
 	// wasDamaged says that a fault has changed or deleted one of the node's files.
 	wasDamaged bool
 	// onAvailable, if set, is called when the kernel of a process first allows transactions.
@@ -98,7 +96,6 @@ func (n *node) startKernel(process *cluster.Process) error {
 			app, err = workload.New(process.Context(), process.Kernel, config)
 		}
 	}
-	n.hasCommitted = n.hasCommitted || err == nil
 	if err != nil {
 		return err
 	}

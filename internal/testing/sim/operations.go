@@ -124,10 +124,23 @@ func (n *node) drainKernel() error {
 	n.Tracef("drain")
 	ctx, cancel := n.Process.WithTimeout(n.Process.Context(), time.Minute)
 	defer cancel()
-	if err := n.simulation.runDrain(ctx, n.Process.Kernel); err != nil {
+	kernel := n.Process.Kernel
+	if err := n.simulation.runDrain(ctx, kernel); err != nil {
 		return fmt.Errorf("drain %s: %w", n.Name, err)
 	}
-	return clientErr
+	if clientErr != nil {
+		return clientErr
+	}
+	return n.simulation.publishRemoval(ctx, kernel)
+}
+
+// publishRemoval distributes the lock without the drained instance of kernel.
+func (s *simulation) publishRemoval(ctx context.Context, kernel *callkernel.Kernel) error {
+	lock, err := kernel.RemoveInstance(ctx)
+	if err != nil {
+		return fmt.Errorf("remove %s: %w", kernel.Instance().Name, err)
+	}
+	return s.PublishLock(lock)
 }
 
 // runDrain calls Kernel.Drain, and abandons the failed calls only if that refuses because of them.

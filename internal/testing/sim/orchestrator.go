@@ -71,17 +71,8 @@ func startOrchestrator(s *simulation, trucks callkernel.Service, nodeCount int, 
 		o.equipMachine(m)
 		o.startTask(s.drawOffset(time.Second), m.Start)
 	}
-	if trucks.DNS != "" {
-		s.Sleep(time.Second)
-		for range world.DrawElement(s.Random(), 1, 1, 2) {
-			o.startTask(s.drawOffset(time.Second), func() {
-				m := o.drawNode()
-				for m.Process == nil || m.Process.Node == nil { // An operator repeats a command that reaches no node.
-					s.Sleep(10 * time.Millisecond)
-				}
-				o.runInit(m)
-			})
-		}
+	if s.Random().IntN(3) == 0 { // It races the cluster's own init.
+		o.startTask(s.drawOffset(2*time.Second), func() { o.runInit(o.drawNode()) })
 	}
 	if err := s.WaitUntil(time.Minute, f.checkHealthy); err != nil {
 		return nil, fmt.Errorf("first start: %w", err)

@@ -104,6 +104,9 @@ func (f *fleet) drainInstance(name string) error {
 	if err := running.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error { return workload.ReadRows(ctx, tx, &rows) }); err != nil {
 		return fmt.Errorf("read %s: %w", name, err)
 	}
+	if err := f.publishRemoval(ctx, running.kernel); err != nil {
+		return err
+	}
 	f.removedRows = append(f.removedRows, rows...)
 	return nil
 }

@@ -31,8 +31,8 @@ func (o *orchestrator) scheduleDisturbances(duration time.Duration, toleratesCra
 		}
 		return isScheduled
 	}
+	maybeSchedule(o.runInit)
 	if o.trucks.DNS != "" {
-		maybeSchedule(o.runInit)
 		maybeSchedule(o.showPartialDNS)
 	}
 	maybeSchedule(world.DrawElement(random, o.runBackup, o.runLongView))
@@ -47,7 +47,7 @@ func (o *orchestrator) runInit(m *machine) {
 		process.Go(func() {
 			ctx, cancel := process.WithTimeout(process.Context(), 30*time.Second)
 			defer cancel()
-			_, err := process.Node.InitService(ctx, callkernel.InitOptions{})
+			_, err := process.InitService(ctx, callkernel.InitOptions{})
 			m.Tracef("init returns %v", err)
 		})
 	}

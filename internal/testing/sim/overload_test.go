@@ -27,7 +27,10 @@ func TestGoodputIsMeasuredAfterDrainThatEndsWithHandshakes(t *testing.T) {
 		t.Skip("it simulates 100 senders and 10,000 calls")
 	}
 	scenario := Scenario{run: func(s *simulation) error {
-		s.Controller().AfterFunc(48*time.Second, func() { s.nodes[1].Restart() }) // Its handshake is 7 s before the end of the overload.
+		s.Controller().AfterFunc(overloadRampDuration, func() {
+			// The callee is killed in the middle of the overload, so this handshake is 7 s before its end.
+			s.nodes[0].Process.OnKill(func() { s.Controller().AfterFunc(overloadDuration/2-7*time.Second, s.nodes[1].Restart) })
+		})
 		err := overloadShape{senderCount: 100, slowdown: 40}.runVariant(s, overloadVariant{loadPercent: 90})
 		assert.EqualValues(t, 1, s.Counters["overload_repeated"])
 		return err

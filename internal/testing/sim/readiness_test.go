@@ -135,9 +135,10 @@ func TestNodesThatAwaitOnlyInitAreReady(t *testing.T) {
 		if err != nil {
 			return err
 		}
+		f.HasManualInit = true
 		f.machines[0].Start()
 		f.Sleep(5 * time.Second)
-		if err := f.checkUnreadyNodes(f.machines[0]); err != nil { // It could be an empty node of a service that exists.
+		if err := f.checkUnreadyNodes(); err != nil { // An empty node of a service that exists has its lock.
 			return err
 		}
 		for _, instance := range f.Instances {

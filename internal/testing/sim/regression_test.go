@@ -66,7 +66,7 @@ func TestCallPinnedToRemovedInstanceFails(t *testing.T) {
 		firstID := s.commitCall(shortPlan)
 		s.requireStateAfter(time.Minute, firstID, callkernel.StateDone)
 		s.callee.Start()
-		require.NoError(t, removed.Process.Kernel.Drain(removed.Process.Context()))
+		require.NoError(t, removed.drainKernel())
 		s.removeNode(removed)
 		s.Sleep(time.Second)
 		var pinnedID callkernel.CallID

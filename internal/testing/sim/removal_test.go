@@ -37,7 +37,7 @@ func TestDrainWaitsForOpenParentThroughCrashes(t *testing.T) {
 	})
 }
 
-func TestNewInstanceWaitsForServiceThatHasNotStarted(t *testing.T) {
+func TestNewInstanceWaitsForNoOtherService(t *testing.T) {
 	runScript(t, func(s *script) {
 		added, entries := s.addNode("payments"), s.Directory()
 		for index := range 300 {
@@ -45,15 +45,11 @@ func TestNewInstanceWaitsForServiceThatHasNotStarted(t *testing.T) {
 		}
 		s.rollOutDirectory(append(entries, added.Entry), time.Millisecond)
 		added.Start()
-		s.Sleep(time.Minute)
-		stats, err := added.Process.Kernel.GetStats(added.Process.Context())
-		require.NoError(t, err)
-		assert.Equal(t, callkernel.ModeUnconfirmed, stats.Mode)
-		s.rollOutDirectory(append(entries[:2], added.Entry), time.Millisecond)
-		s.Sleep(time.Second)
-		stats, err = added.GetStats()
+		s.Sleep(10 * time.Second)
+		stats, err := added.GetStats()
 		require.NoError(t, err)
 		assert.Equal(t, callkernel.ModeActive, stats.Mode)
+		s.rollOutDirectory(append(entries[:2], added.Entry), time.Millisecond)
 	})
 }
 

@@ -16,7 +16,7 @@ func (o *orchestrator) removeLastInstance() error {
 	entries := o.Directory()
 	removed := o.machines[len(entries)-2]
 	drained := o.findActivation(removed.Name)
-	if err := drained.kernel.Drain(drained.ctx); err != nil {
+	if err := cmp.Or(drained.kernel.Drain(drained.ctx), o.publishRemoval(drained.ctx, drained.kernel)); err != nil {
 		return err
 	}
 	o.PublishDirectory(entries[:len(entries)-1])

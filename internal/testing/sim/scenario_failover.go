@@ -73,11 +73,6 @@ func (f *fleet) startFleet() error {
 	for _, instance := range f.Instances {
 		instance.Start()
 	}
-	if f.trucks.DNS != "" {
-		f.Sleep(time.Second)
-		process := world.DrawElement(f.Random(), f.machines...).Process
-		process.Go(func() { _, _ = process.Node.InitService(process.Context(), callkernel.InitOptions{}) }) // waitUntilSettled shows the result.
-	}
 	return f.waitUntilSettled(f.checkBalanced)
 }
 

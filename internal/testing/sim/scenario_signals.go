@@ -212,7 +212,10 @@ func (c *customs) removeMember() error {
 		if err := c.runDrain(ctx, process.Kernel); err != nil {
 			return err
 		}
-		return c.readEffects(servingKernel{process, process.Kernel})
+		if err := c.readEffects(servingKernel{process, process.Kernel}); err != nil {
+			return err
+		}
+		return c.publishRemoval(ctx, process.Kernel)
 	}); err != nil {
 		return fmt.Errorf("liveness: drain: %w", err)
 	}

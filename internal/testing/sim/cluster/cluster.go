@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
@@ -35,10 +36,16 @@ type Cluster struct {
 	// Services holds the settings of some services. Any other has one copy of each instance, unless ReplicatesByDefault is set.
 	Services            []callkernel.Service
 	ReplicatesByDefault bool
+	// HasManualInit stops the cluster from running init for each service and listed instance that has no lock.
+	HasManualInit bool
 
-	// directory is what a process loads when it starts.
-	directory   []callkernel.Instance
-	commitCount uint64
+	// directory and locks are what a process loads when it starts.
+	directory []callkernel.Instance
+	locks     map[string]*directory.Lock
+	// initializers has, by service, the process that startInitIfDue waits for.
+	initializers map[string]*Process
+	clones       []*Instance
+	commitCount  uint64
 	// activeAt is the virtual time of the latest activity, at which stoppedHeartbeats resume.
 	activeAt          time.Duration
 	stoppedHeartbeats []func()
@@ -53,7 +60,9 @@ const DuringSync Point = "during_sync"
 // New returns a cluster without instances in a new world.
 func New(options world.Options) *Cluster {
 	w := world.New(options)
-	return &Cluster{World: w, Network: network.New(w), Counters: map[string]uint64{}}
+	return &Cluster{
+		World: w, Network: network.New(w), Counters: map[string]uint64{}, locks: map[string]*directory.Lock{}, initializers: map[string]*Process{},
+	}
 }
 
 // GetCounter returns the entry name of Counters plus the events of the live kernels.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
@@ -63,6 +64,8 @@ type Instance struct {
 
 	application Application
 	isEnabled   bool
+	// lockOverrides is set by OverrideLock.
+	lockOverrides map[string]*directory.Lock
 	// activeFaultCount and lastFaultAt, the latest virtual time at which a fault acted, are set by an Injector.
 	activeFaultCount int
 	lastFaultAt      time.Duration
@@ -85,13 +88,14 @@ func (c *Cluster) AddInstance(name, service string, application Application) *In
 
 func (c *Cluster) newInstance(entry Entry, application Application) *Instance {
 	instance := &Instance{
-		Entry:        entry,
-		Cluster:      c,
-		Disk:         disk.New(c.World),
-		FileIdentity: "original",
-		Build:        1,
-		IdleShare:    0.9,
-		application:  application,
+		Entry:         entry,
+		Cluster:       c,
+		Disk:          disk.New(c.World),
+		FileIdentity:  "original",
+		Build:         1,
+		IdleShare:     0.9,
+		application:   application,
+		lockOverrides: map[string]*directory.Lock{},
 	}
 	instance.Host = c.Network.AddHost(instance.Name, instance.Address)
 	instance.MessageFaults = netfault.New(netfault.Options{

@@ -25,6 +25,8 @@ func (p *Process) runNode() error {
 	if p.Node, err = callkernel.OpenNode(base.WithEnvironment(ctx, environment), config); err != nil {
 		return err
 	}
+	p.isDevelopment = config.Development
+	p.Instance.Cluster.startInitIfDue(p.Instance.Service)
 	p.Instance.Cluster.WaitClosed(p.serving.Done())
 	if shutDownNode := p.Instance.application.ShutDownNode; shutDownNode != nil {
 		return shutDownNode(p)

@@ -7,7 +7,9 @@ import (
 // NewClone returns a stopped second machine with the instance's name and an empty disk. It is not in
 // the directory, so it can only dial out.
 func (i *Instance) NewClone(application Application) *Instance {
-	return i.Cluster.newInstance(Entry{Name: i.Name, Service: i.Service, Address: "clone." + i.Address}, application)
+	clone := i.Cluster.newInstance(Entry{Name: i.Name, Service: i.Service, Address: "clone." + i.Address}, application)
+	i.Cluster.clones = append(i.Cluster.clones, clone)
+	return clone
 }
 
 // RequestRecovery makes the instance's next processes run callkernel.Recover, until one completes it
