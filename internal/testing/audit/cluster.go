@@ -141,7 +141,21 @@ func (c *cluster) deploy(ctx context.Context) error {
 	if err := c.distributeDirectory(c.instances); err != nil {
 		return err
 	}
-	return startNodes(c.nodes)
+	if err := startNodes(c.nodes); err != nil {
+		return err
+	}
+	return c.initService(ctx)
+}
+
+// initService runs "callkernel init", and gives each node a copy of the lock file. An earlier release ignores that until its upgrade.
+func (c *cluster) initService(ctx context.Context) error {
+	lock, err := c.runAsOperator(ctx, "init", serviceName, "--print")
+	if err != nil {
+		return err
+	}
+	const suffix = "." + serviceName + ".lock"
+	return errors.Join(writeFile(c.getPath("directory.json"+suffix), lock),
+		applyToNodes(c.nodes, func(n *node) error { return writeFile(n.DirectoryPath+suffix, lock) }))
 }
 
 // issueCertificates builds the callkernel command, and uses it on the directory file.
@@ -225,11 +239,15 @@ func readJSON(path string, value any) error {
 	return json.Unmarshal(encoded, value)
 }
 
-// writeJSON replaces the file at path atomically.
 func writeJSON(path string, value any) error {
 	encoded, err := json.Marshal(value)
+	return errors.Join(err, writeFile(path, encoded))
+}
+
+// writeFile replaces the file at path atomically.
+func writeFile(path string, content []byte) error {
 	temporaryPath := fmt.Sprint(path, ".", os.Getpid())
-	return errors.Join(err, os.WriteFile(temporaryPath, encoded, 0o600), os.Rename(temporaryPath, path))
+	return errors.Join(os.WriteFile(temporaryPath, content, 0o600), os.Rename(temporaryPath, path))
 }
 
 func (c *cluster) close() error {

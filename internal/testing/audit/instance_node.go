@@ -45,7 +45,7 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 	if a.InitsService {
 		go func() {
 			for ctx.Err() == nil {
-				if _, err := opened.InitService(ctx, callkernel.InitOptions{}); err == nil {
+				if initService(ctx, opened) == nil {
 					break
 				}
 				time.Sleep(time.Second)

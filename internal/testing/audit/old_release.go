@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 
 	"github.com/gulmarfreight/callkernel"
@@ -11,3 +12,5 @@ import (
 func checkReady(*callkernel.Node) error { return errors.ErrUnsupported }
 
 func isRequestExpired(callResult) bool { return false }
+
+func initService(ctx context.Context, opened *callkernel.Node) error { return opened.InitService(ctx) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,10 +30,7 @@ func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Dur
 	if err := c.waitForRemoteCall(ctx, n); err != nil {
 		return err
 	}
-	if _, err := runCommand(ctx, c.getPath("callkernel"), "backup", "--database", n.DatabasePath, backupPath); err != nil {
-		return err
-	}
-	kept, err := readDatabase(ctx, backupPath, "true")
+	kept, err := c.takeBackup(ctx, n, backupPath)
 	if err != nil {
 		return err
 	}
@@ -46,18 +44,29 @@ func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Dur
 	return c.recoverInstance(ctx, n, kept)
 }
 
+// takeBackup returns the rows of the backup that it writes to path.
+func (c *cluster) takeBackup(ctx context.Context, n *node, path string) ([]event, error) {
+	if _, err := runCommand(ctx, c.getPath("callkernel"), "backup", "--database", n.DatabasePath, path); err != nil {
+		return nil, err
+	}
+	return readDatabase(ctx, path, "true")
+}
+
 func (c *cluster) emptyDatabase(ctx context.Context, n *node, _ time.Duration) error {
 	if err := errors.Join(c.waitForRemoteCall(ctx, n), c.discardDatabase(ctx, n, 0)); err != nil {
+		return err
+	}
+	if err := os.WriteFile(n.DatabasePath, nil, 0o600); err != nil { // It stands for the missing backup.
 		return err
 	}
 	return c.recoverInstance(ctx, n, nil)
 }
 
-// discardDatabase kills n and deletes its database. The table is append-only, so the rows after
+// discardDatabase kills n and deletes its database and log. The table is append-only, so the rows after
 // keptRowCount are those that the replacement lacks.
 func (c *cluster) discardDatabase(ctx context.Context, n *node, keptRowCount int) error {
 	n.stop(syscall.SIGKILL)
-	rows, err := readDatabase(ctx, n.DatabasePath, "true")
+	rows, err := c.takeBackup(ctx, n, c.getPath(fmt.Sprintf("%s.%d.discarded", n.Name, n.Process)))
 	if err != nil || len(rows) < keptRowCount {
 		return errors.Join(fmt.Errorf("%s has %d rows, and its backup %d", n.Name, len(rows), keptRowCount), err)
 	}
@@ -66,7 +75,11 @@ func (c *cluster) discardDatabase(ctx context.Context, n *node, keptRowCount int
 		c.history.record(row)
 	}
 	n.record(diskReplaced, "")
-	return errors.Join(os.Remove(n.DatabasePath), os.RemoveAll(n.DatabasePath+"-wal"), os.RemoveAll(n.DatabasePath+"-shm"))
+	paths, err := filepath.Glob(n.DatabasePath + "*")
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
 }
 
 // recoverInstance first starts n without a recovery, which must fence it, and then follows docs/recovery.md.
