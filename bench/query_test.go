@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -117,25 +116,25 @@ func startQueryService(b *testing.B, nodeCount int) func([]byte) (int, error) {
 		instances[index].Address = listener.Addr().String()
 		requireSuccess(b, listener.Close())
 	}
-	directory, err := callkernel.NewDirectory(callkernel.AssignShards(instances...)...)
+	services := []callkernel.Service{{Name: "web", Replicas: 1}, {Name: "account", Replicas: nodeCount}}
+	directory, err := callkernel.NewDirectoryWithServices(services, callkernel.AssignShards(instances...)...)
 	requireSuccess(b, err)
-	kernels, errs := make([]*callkernel.Kernel, len(instances)), make([]error, len(instances))
-	var starts sync.WaitGroup
+	kernels := make([]*callkernel.Kernel, len(instances))
 	for index, instance := range instances {
-		config := callkernel.Config{
+		kernels[index], err = callkernel.Open(b.Context(), callkernel.Config{
 			Instance: instance.Name, Path: filepath.Join(b.TempDir(), "instance.db"), Directory: directory, Insecure: true,
 			Logger: slog.New(slog.DiscardHandler),
-		}
-		starts.Go(func() {
-			if kernels[index], errs[index] = callkernel.Open(b.Context(), config); errs[index] == nil {
-				errs[index] = setUpAccount(b.Context(), kernels[index])
-			}
 		})
+		requireSuccess(b, err)
+		b.Cleanup(func() { requireSuccess(b, kernels[index].Shutdown(b.Context())) })
 	}
-	starts.Wait()
-	for index, k := range kernels {
-		requireSuccess(b, errs[index])
-		b.Cleanup(func() { requireSuccess(b, k.Shutdown(b.Context())) })
+	for _, k := range kernels[:len(services)] {
+		lock, err := k.InitService(b.Context(), callkernel.InitOptions{})
+		requireSuccess(b, err)
+		requireSuccess(b, directory.SetLock(lock))
+	}
+	for _, k := range kernels {
+		requireSuccess(b, setUpAccount(b.Context(), k))
 	}
 	return func(payload []byte) (int, error) {
 		response, err := measure.Run(b.Context(), kernels[0], "key", payload)

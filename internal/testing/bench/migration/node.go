@@ -15,6 +15,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
 
@@ -108,6 +109,9 @@ func runNode() error {
 			return k.Update(ctx, buildStatement(createTables))
 		},
 	})
+	if err == nil {
+		err = deployment.InitService(ctx, opened, directory)
+	}
 	if err != nil {
 		return err
 	}

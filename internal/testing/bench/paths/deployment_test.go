@@ -41,31 +41,47 @@ func deploy(b *testing.B, callerCount int) deployment.Layout {
 	for index := range callerCount {
 		instances = append(instances, directory.Instance{Name: formatCallerName(index), Service: "caller"})
 	}
-	_, release, err := layout.WriteLocal(instances)
+	instances, release, err := layout.WriteLocal(instances)
 	require.NoError(b, err)
 	b.Cleanup(release)
+	require.NoError(b, layout.WriteDirectory(instances, []directory.Service{{Name: "callee", Replicas: 1}, {Name: "caller", Replicas: 1}}))
 	return layout
 }
 
-func openInstance(ctx context.Context, layout deployment.Layout, instances *callkernel.Directory, name string) (*instance, error) {
-	config := layout.BuildConfig(name, instances)
-	config.Logger = slog.New(slog.DiscardHandler)
-	k, err := callkernel.Open(ctx, config)
+// openInstances starts instances of one service. A new service waits until its other instances have opened too.
+func openInstances(ctx context.Context, layout deployment.Layout, names ...string) (opened []*instance, _ error) {
+	instances, err := callkernel.LoadDirectory(layout.DirectoryFile())
 	if err != nil {
 		return nil, err
 	}
-	opened := &instance{Kernel: k}
-	return opened, errors.Join(opened.setUp(ctx), k.Start(ctx))
+	for _, name := range names {
+		config := layout.BuildConfig(name, instances)
+		config.Logger = slog.New(slog.DiscardHandler)
+		k, err := callkernel.Open(ctx, config)
+		if err != nil {
+			return nil, err
+		}
+		opened = append(opened, &instance{Kernel: k})
+	}
+	if instances.GetLock(opened[0].Instance().Service) == nil {
+		if err := deployment.InitService(ctx, opened[0].Kernel, instances); err != nil {
+			return nil, err
+		}
+	}
+	for _, started := range opened {
+		if err := errors.Join(started.setUp(ctx), started.Start(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	return opened, nil
 }
 
 // startInstance runs an instance in the benchmark's process.
 func startInstance(b *testing.B, layout deployment.Layout, name string) *instance {
-	instances, err := callkernel.LoadDirectory(layout.DirectoryFile())
+	started, err := openInstances(b.Context(), layout, name)
 	require.NoError(b, err)
-	started, err := openInstance(b.Context(), layout, instances, name)
-	require.NoError(b, err)
-	b.Cleanup(func() { started.stop(b) })
-	return started
+	b.Cleanup(func() { started[0].stop(b) })
+	return started[0]
 }
 
 func (i *instance) stop(b *testing.B) {
@@ -103,21 +119,13 @@ func startRemoteCallers(b *testing.B, layout deployment.Layout, callerCount int,
 const busyCallInterval = 500 * time.Millisecond
 
 func runCallers(ctx context.Context, layout deployment.Layout, isBusy bool, names []string) error {
-	instances, err := callkernel.LoadDirectory(layout.DirectoryFile())
+	callers, err := openInstances(ctx, layout, names...)
 	if err != nil {
-		return err
-	}
-	// The callers start one after another, so none of them can wait for its replicas.
-	if err := instances.ReplaceWithServices([]callkernel.Service{{Name: "caller", Replicas: 1}}, instances.ListInstances()...); err != nil {
 		return err
 	}
 	var connected sync.WaitGroup
 	failures := make(chan error)
-	for index, name := range names {
-		caller, err := openInstance(ctx, layout, instances, name)
-		if err != nil {
-			return err
-		}
+	for index, caller := range callers {
 		connected.Add(1)
 		go func() {
 			err := callAndCheck(ctx, caller, short, index)

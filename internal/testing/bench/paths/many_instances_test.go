@@ -32,7 +32,8 @@ func measureNewKeyedService(b *testing.B, instanceCount int) {
 		entries = append(entries, callkernel.Instance{Name: fmt.Sprint("callee-", index), Service: "callee", Address: kerneltest.ReserveAddress(b)})
 	}
 	directory := new(callkernel.Directory)
-	require.NoError(b, directory.ReplaceWithServices([]callkernel.Service{{Name: "callee", Instances: instanceCount, Keyed: true}}, entries...))
+	services := []callkernel.Service{{Name: "caller", Replicas: 1}, {Name: "callee", Instances: instanceCount, Keyed: true}}
+	require.NoError(b, directory.ReplaceWithServices(services, entries...))
 
 	startedAt := time.Now()
 	var nodes []*callkernel.Node
@@ -50,6 +51,9 @@ func measureNewKeyedService(b *testing.B, instanceCount int) {
 		nodes = append(nodes, node)
 	}
 	defer shutDownNodes(b, nodes)
+	for _, node := range nodes[:2] {
+		kerneltest.InitService(b.Context(), b, node, directory)
+	}
 	caller, err := nodes[0].GetKernel(b.Context())
 	require.NoError(b, err)
 

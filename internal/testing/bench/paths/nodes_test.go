@@ -57,6 +57,9 @@ func startServices(b *testing.B) *services {
 		require.NoError(b, err)
 		nodes = append(nodes, node)
 	}
+	for _, node := range nodes[:2] {
+		kerneltest.InitService(b.Context(), b, node, loaded)
+	}
 	started := &services{nodes: nodes}
 	started.caller, started.remoteNode = waitForInstance(b, nodes, "caller")
 	started.callee, _ = waitForInstance(b, nodes, "callee")

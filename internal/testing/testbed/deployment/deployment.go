@@ -80,11 +80,25 @@ func (l Layout) WriteLocal(instances []directory.Instance) (deployed []directory
 		deployed[index].Address = addresses[index]
 		err = errors.Join(err, l.WriteKeyPair(authority, deployed[index].Name, certs.Identity{Role: certs.RoleInstance, Name: deployed[index].Name}))
 	}
-	if err := errors.Join(err, authority.WriteCertFile(l.CAFile()), l.WriteDirectory(deployed, nil)); err != nil {
+	if err := errors.Join(err, authority.WriteCertFile(l.CAFile()), l.WriteDirectory(deployed, listSingleCopyServices(deployed))); err != nil {
 		release()
 		return nil, nil, err
 	}
 	return deployed, release, nil
+}
+
+// listSingleCopyServices returns the settings that the services of one node need.
+func listSingleCopyServices(instances []directory.Instance) (services []directory.Service) {
+	nodeCounts := make(map[string]int)
+	for _, instance := range instances {
+		nodeCounts[instance.Service]++
+	}
+	for _, instance := range instances {
+		if nodeCounts[instance.Service] == 1 {
+			services = append(services, directory.Service{Name: instance.Service, Replicas: 1})
+		}
+	}
+	return services
 }
 
 // WriteKeyPair creates the subdirectory of node, with a certificate for identity and its key.
