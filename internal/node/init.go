@@ -180,7 +180,7 @@ func (n *Node) checkReplacement(id directory.ServiceID) error {
 // that only reports or extends lock.
 func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs []directory.ServiceID) (isApproved bool, _ error) {
 	service, replacedID := n.options.Self.Service, call.options.ReplacedID
-	if lock != nil && (replacedID == 0 || slices.Contains(lock.Replaces, replacedID)) {
+	if lock != nil && (replacedID == 0 || slices.Contains(lock.Replaces, replacedID)) || n.options.Environment.ServiceID != 0 {
 		return true, nil
 	}
 	ids, isComplete := call.probe.CollectIDs()

@@ -213,7 +213,7 @@ func (n *Node) mayDrawID() bool {
 func (n *Node) drawID() {
 	drawn := membership.Record{Deployment: uint64(directory.DevelopmentID), Formation: membership.Forming}
 	if !n.options.IsDevelopment {
-		drawn.Deployment = uint64(directory.NewServiceID(n.random.Uint64()))
+		drawn.Deployment = cmp.Or(n.options.Environment.ServiceID, uint64(directory.NewServiceID(n.random.Uint64())))
 		// The instances without a backup have then lost their databases.
 		drawn.IsRestored = n.init.calls[0].options.ReplacedID != 0 || len(n.formation.backups) > 0 ||
 			slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return m.report.HasBackup })

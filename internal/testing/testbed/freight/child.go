@@ -87,6 +87,9 @@ func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 			return platform.SetUpService(ctx, k, api, closingCron)
 		},
 	})
+	if err == nil && directory.GetLock(node.GetStats().Service) == nil {
+		err = deployment.InitService(ctx, node, directory)
+	}
 	if err != nil {
 		return err
 	}

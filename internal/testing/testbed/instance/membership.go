@@ -2,13 +2,11 @@ package instance
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
@@ -26,13 +24,11 @@ func getMembership(events []*scenario.Event) (joinsAt, leavesAt time.Duration) {
 	return joinsAt, leavesAt
 }
 
-// updateDirectory hides the other nodes that have not been added by offset or have been removed. While the load has
-// not started, it lists the nodes of add faults, as a directory does that is distributed ahead of a deployment.
+// updateDirectory hides the other nodes that have not been added by offset or have been removed.
 func (n *node) updateDirectory(offset time.Duration) error {
 	unlisted := n.manifest.ListUnlistedNodes(offset)
 	members := slices.DeleteFunc(slices.Clone(n.allNodes), func(member callkernel.Instance) bool {
-		return member.Name != n.Name && slices.Contains(unlisted, member.Name) &&
-			(offset >= 0 || !hasEvent(n.manifest.ListEvents(member.Name), scenario.Add))
+		return member.Name != n.Name && slices.Contains(unlisted, member.Name)
 	})
 	if slices.Equal(members, n.config.Directory.ListInstances()) {
 		return nil
@@ -44,11 +40,8 @@ func (a *activation) drainKernel(ctx context.Context) error {
 	for {
 		// A client that is still at work can make a call after Drain has returned.
 		wasIdle := a.countClients() == 0
-		err := a.kernel.Drain(ctx)
-		if errors.Is(err, base.ErrFailedCalls) {
-			err = a.kernel.DrainAndAbandonFailedCalls(ctx)
-		}
-		if err != nil {
+		// A scenario can drain the owner of the schedules, of which the workload has none.
+		if err := a.kernel.ForceDrain(ctx); err != nil {
 			return err
 		}
 		if wasIdle {

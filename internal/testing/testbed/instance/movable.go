@@ -61,10 +61,8 @@ func (n *node) runMovableInstances(ctx context.Context) error {
 		}
 	}()
 	err = n.runTasks(ctx, func(ctx context.Context) error {
-		if n.initializesService() {
-			if _, err := opened.InitService(ctx, callkernel.InitOptions{}); err != nil {
-				return err
-			}
+		if err := n.initService(ctx, opened); err != nil {
+			return err
 		}
 		select {
 		case err := <-failures:
@@ -76,13 +74,6 @@ func (n *node) runMovableInstances(ctx context.Context) error {
 		}
 	})
 	return errors.Join(n.shutDownNode(ctx), err)
-}
-
-// initializesService reports whether this process stands in for "callkernel init".
-func (n *node) initializesService() bool {
-	start, err := n.manifest.ReadStartTime()
-	isFirstLaunch := err != nil || n.launch.Time.Before(start)
-	return n.service.DNS && isFirstLaunch && n.Name == n.manifest.SelectNodes([]string{n.Service})[0]
 }
 
 // getFinalCheckTime returns the zero time in a run on one host.

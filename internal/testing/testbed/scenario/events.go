@@ -136,8 +136,6 @@ func (p *Plan) validateTargets(fault *Fault) error {
 			return fmt.Errorf(`needs "for", since no other node can run an instance of service %q; set "nodes" or "failover"`, service.Name)
 		case !service.HasMovableInstances() && (kindRules[fault.Kind].needsOpenNode || fault.WhenReady):
 			return fmt.Errorf(`needs nodes that call OpenNode, for which service %q needs "nodes", or "failover" and replicas`, service.Name)
-		case fault.Kind == Init && !service.DNS:
-			return fmt.Errorf(`needs "dns", which service %q does not set`, service.Name)
 		case fault.UnlistAfter != 0 && service.Nodes == 0:
 			return fmt.Errorf(`has unlist_after, for which service %q needs "nodes"`, service.Name)
 		case !service.HasMovableInstances() && fault.SchemaVersion != 0:

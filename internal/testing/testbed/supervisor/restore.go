@@ -1,15 +1,18 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
@@ -30,7 +33,11 @@ func (m *member) replaceDatabase(ctx context.Context, event *scenario.Event) err
 		// A replica that has crashed refuses a backup until it has caught up.
 		m.waitForStart(ctx)
 	}
-	if err := m.swapDatabaseFile(ctx, event); err != nil {
+	swapFiles := m.swapSingleCopy
+	if m.service.IsReplicated() {
+		swapFiles = m.swapDatabaseFile
+	}
+	if err := swapFiles(ctx, event); err != nil {
 		return err
 	}
 	if err := m.launchAfter(ctx, event); err != nil || event.Kind == scenario.MovedDatabase || m.service.IsReplicated() {
@@ -74,32 +81,23 @@ func (m *member) waitForFence(ctx context.Context) (hasStarted bool, err error) 
 	}
 }
 
-// swapDatabaseFile leaves the instance stopped.
-func (m *member) swapDatabaseFile(ctx context.Context, event *scenario.Event) (err error) {
+// swapDatabaseFile gives a replicated instance a copy of its database or none, and leaves it stopped.
+func (m *member) swapDatabaseFile(ctx context.Context, event *scenario.Event) error {
 	path, backupPath := m.manifest.Layout.DatabaseFile(m.name), m.manifest.Layout.InstanceFile(m.name, "backup.db")
-	var keptRowCount int64
-	if event.Kind != scenario.OldSnapshot {
-		m.killProcess()
+	if event.Kind == scenario.OldSnapshot {
+		if _, err := backUpDatabase(ctx, path, backupPath); err != nil {
+			return err
+		}
 	}
-	if event.Kind == scenario.MovedDatabase && m.service.IsReplicated() {
+	if err := m.killAfterSnapshotAge(ctx, event); err != nil {
+		return err
+	}
+	if event.Kind == scenario.MovedDatabase {
 		// The database of a killed replica is complete only together with its log.
 		copyDirectory := m.manifest.Layout.InstanceFile(m.name, "moved")
 		return errors.Join(m.copyDisk(copyDirectory), m.deleteDisk(), m.restoreDisk(copyDirectory))
 	}
-	if event.Kind != scenario.EmptyDisk {
-		if keptRowCount, err = backUpDatabase(ctx, path, backupPath); err != nil {
-			return err
-		}
-	}
-	if event.Kind == scenario.OldSnapshot {
-		// The backup gets its full age even if earlier events have delayed it.
-		if err := m.superviseUntil(ctx, time.Since(m.StartAt)+event.SnapshotAge); err != nil {
-			return err
-		}
-		m.killProcess()
-	}
-	err = errors.Join(m.recordLostRows(ctx, path, keptRowCount), os.RemoveAll(path+"-wal"), os.RemoveAll(path+"-shm"))
-	switch {
+	switch err := errors.Join(os.RemoveAll(path+"-wal"), os.RemoveAll(path+"-shm")); {
 	case err != nil:
 		return err
 	case event.Kind == scenario.EmptyDisk:
@@ -111,6 +109,67 @@ func (m *member) swapDatabaseFile(ctx context.Context, event *scenario.Event) (e
 	}
 }
 
+// killAfterSnapshotAge gives a backup its full age even if earlier events have delayed it.
+func (m *member) killAfterSnapshotAge(ctx context.Context, event *scenario.Event) (err error) {
+	if event.Kind == scenario.OldSnapshot {
+		err = m.superviseUntil(ctx, time.Since(m.StartAt)+event.SnapshotAge)
+	}
+	m.killProcess()
+	return err
+}
+
+// swapSingleCopy is swapDatabaseFile for a single copy, whose log would repair its database. So it rolls the whole disk back in
+// place, or leaves only a backup on it, or the empty file that stands for a missing backup.
+func (m *member) swapSingleCopy(ctx context.Context, event *scenario.Event) (err error) {
+	layout := m.manifest.Layout
+	path, backupPath, snapshotDirectory := layout.DatabaseFile(m.name), layout.InstanceFile(m.name, "backup.db"), layout.InstanceFile(m.name, "snapshot")
+	var keptRowCount int64
+	switch {
+	case event.Kind == scenario.EmptyDisk:
+		err = os.WriteFile(backupPath, nil, 0o600)
+	case event.InPlace:
+		if err = m.copyDisk(snapshotDirectory); err == nil {
+			keptRowCount, err = countSnapshotRows(ctx, snapshotDirectory, filepath.Base(path))
+		}
+	case event.Kind == scenario.OldSnapshot:
+		keptRowCount, err = backUpDatabase(ctx, path, backupPath)
+	}
+	if err := cmp.Or(err, m.killAfterSnapshotAge(ctx, event), replayLog(ctx, path)); err != nil {
+		return err
+	}
+	if event.Kind == scenario.MovedDatabase {
+		_, err = backUpDatabase(ctx, path, backupPath)
+	} else {
+		err = m.recordLostRows(ctx, path, keptRowCount)
+	}
+	switch {
+	case err != nil:
+		return err
+	case event.InPlace:
+		return m.restoreDisk(snapshotDirectory)
+	}
+	return errors.Join(m.deleteDisk(), os.Rename(backupPath, path))
+}
+
+// replayLog gives the database of a stopped single copy at path all its commits. One that has not started since a restore has no log.
+func replayLog(ctx context.Context, path string) error {
+	if err := replication.ReplayLog(base.GetEnvironment(ctx), path+".replicas", "", path); !errors.Is(err, replication.ErrNotSoleVoter) {
+		return err
+	}
+	return nil
+}
+
+// countSnapshotRows counts the rows of the database called name in a disk snapshot, which it leaves unchanged.
+func countSnapshotRows(ctx context.Context, snapshotDirectory, name string) (rowCount int64, err error) {
+	scratchDirectory := snapshotDirectory + "-replayed"
+	defer func() { err = errors.Join(err, os.RemoveAll(scratchDirectory)) }()
+	path := filepath.Join(scratchDirectory, name)
+	if err := cmp.Or(os.CopyFS(scratchDirectory, os.DirFS(snapshotDirectory)), replayLog(ctx, path)); err != nil {
+		return 0, err
+	}
+	return countRows(ctx, path)
+}
+
 func backUpDatabase(ctx context.Context, path, backupPath string) (rowCount int64, err error) {
 	reader, err := database.OpenReader(path)
 	if err != nil {
@@ -119,7 +178,11 @@ func backUpDatabase(ctx context.Context, path, backupPath string) (rowCount int6
 	if err := errors.Join(reader.Backup(ctx, backupPath), reader.Close()); err != nil {
 		return 0, err
 	}
-	err = instance.QueryDatabase(ctx, backupPath, func(snapshot *database.Tx) (err error) {
+	return countRows(ctx, backupPath)
+}
+
+func countRows(ctx context.Context, path string) (rowCount int64, err error) {
+	err = instance.QueryDatabase(ctx, path, func(snapshot *database.Tx) (err error) {
 		rowCount, err = workload.CountRows(ctx, snapshot)
 		return err
 	})
@@ -127,9 +190,6 @@ func backUpDatabase(ctx context.Context, path, backupPath string) (rowCount int6
 }
 
 func (m *member) recordLostRows(ctx context.Context, path string, keptRowCount int64) error {
-	if m.service.IsReplicated() {
-		return nil // The rows have to be in the final database.
-	}
 	observations, err := checker.OpenLog(m.manifest.GetObservationsPath(m.name, time.Now()))
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ func WriteDeployment(options Options) (manifest *instance.Manifest, release func
 	s := &supervisor{Options: options, manifest: options.buildManifest()}
 	addresses, err := s.assignAddresses()
 	if err == nil {
-		err = s.writeDeployment(addresses, nil)
+		err = s.writeDeployment(s.buildDirectory(addresses, nil))
 	}
 	return s.manifest, func() {
 		for _, cleanUp := range s.cleanups {
@@ -45,8 +45,7 @@ func (o *Options) buildManifest() *instance.Manifest {
 	}
 }
 
-func (s *supervisor) writeDeployment(addresses, dnsNames map[string]string) error {
-	entries, services := s.buildDirectory(addresses, dnsNames)
+func (s *supervisor) writeDeployment(entries []directory.Instance, services []directory.Service) error {
 	if _, err := directory.NewWithServices(services, entries...); err != nil {
 		return fmt.Errorf("the list of hosts is not valid: %w", err)
 	}
@@ -67,10 +66,12 @@ func (s *supervisor) prepareDirectories(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.writeDeployment(addresses, dnsNames); err != nil {
+	entries, services := s.buildDirectory(addresses, dnsNames)
+	if err := s.writeDeployment(entries, services); err != nil {
 		return err
 	}
 	return errors.Join(
+		s.writeRemoteLocks(entries, services),
 		s.startWitness(ctx),
 		s.saveLedger(),
 		instance.WriteJSON(s.manifest.GetPath(instance.ManifestFile), s.manifest))
@@ -131,7 +132,7 @@ func (s *supervisor) buildDirectory(addresses, dnsNames map[string]string) (entr
 			settings.Instances, settings.Keyed = service.Instances, service.Keyed
 		}
 		// The library's default for a small service changes with its nodes, and the plan's count does not.
-		if nodeCount := service.CountInitialNodes(); nodeCount < scenario.DefaultReplicaCount && (nodeCount > 1 || service.Nodes > 0) {
+		if service.CountInitialNodes() < scenario.DefaultReplicaCount {
 			settings.Replicas = service.GetReplicaCount()
 		}
 		if settings != (directory.Service{Name: service.Name}) {
