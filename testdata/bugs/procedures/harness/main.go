@@ -332,7 +332,7 @@ type process interface {
 
 func openKernel(ctx context.Context, directory *ck.Directory) process {
 	exitOnError(os.MkdirAll(*nodeName, 0o700))
-	k, err := ck.Open(ctx, ck.Config{Instance: *nodeName, Path: *nodeName + "/" + *nodeName + ".db", Directory: directory, Insecure: true, Development: os.Getenv("REQUIRE_INIT") == "", Retention: *retention})
+	k, err := ck.Open(ctx, ck.Config{Instance: *nodeName, Path: *nodeName + "/" + *nodeName + ".db", Directory: directory, Insecure: true, Development: isDevelopment, Retention: *retention})
 	exitOnError(err)
 	_, err = admin.Start(k, admin.Options{AllowAnonymous: true})
 	exitOnError(err)
@@ -378,3 +378,6 @@ func main() {
 	defer cancel()
 	exitOnError(running.Shutdown(shutdownCtx))
 }
+
+// isDevelopment is false in the cases that run "callkernel init".
+var isDevelopment = os.Getenv("REQUIRE_INIT") == ""
