@@ -1,6 +1,6 @@
 #!/bin/bash
-# Runs the programs of a release's documents, unchanged, against the library of this checkout, on databases that the release wrote.
-# Usage, from the repository root: unshare --net --map-root-user internal/testing/audit/released_programs.sh b70e4a4
+# Runs the programs of a release's documents, with only the steps of the changelog, against the library of this checkout, on databases that the release wrote.
+# Usage, from the repository root: unshare --net --map-root-user internal/testing/audit/released_programs.sh b445def9
 # The programs have fixed ports, which the network namespace keeps private.
 set -euo pipefail
 revision=$1 root=$PWD module=github.com/gulmarfreight/callkernel work=$(mktemp -d)
@@ -35,9 +35,8 @@ cp -r examples example*_test.go "$work/programs"
 cd "$work/programs"
 rm examples/freight/{main,failover}_test.go # They import an internal package.
 find . -name '*.go' -exec sed -i "s,$module/examples,programs/examples," {} +
-# The upgrade steps of CHANGELOG.md that apply: an example drains with a failed call, and a method with shards is called without a routing key.
-sed -i 's/\.Drain(/.DrainAndAbandonFailedCalls(/' example*_test.go
-sed -i 's/("booking", "book")/("booking", "book", callkernel.WithOptionalRoutingKey())/' examples/freight/booking/workflow.go
+# The upgrade step of CHANGELOG.md for quick starts and tests. The other programs get their locks from `callkernel init`.
+sed -i 's/Insecure: true/Insecure: true, Development: true/' example*_test.go examples/quickstart/main.go
 create_module "$root"
 go build -o "$work/new" ./examples/{quickstart,freight} $module/cmd/callkernel
 go test ./...
@@ -59,7 +58,8 @@ run_first_cluster() {
 	go build -o payments .
 	{
 		echo "trap 'kill \${pids[@]} 2>/dev/null' EXIT; PATH=$work/$2:\$PATH"
-		print_blocks sh first-cluster.md "List the nodes" "Deploy a changed"
+		print_blocks sh first-cluster.md "List the nodes" "Deploy a changed" |
+			sed "/^start_node 1; start_node 2/a $([[ $2 == old ]] && echo 'wait_until_healthy;') $work/new/callkernel init payments"
 		echo "cp $work/programs/go.{mod,sum} .; PATH=$work/new:\$PATH"
 		print_blocks sh first-cluster.md "Deploy a changed" "no such heading"
 	} >commands.sh
@@ -85,6 +85,7 @@ expect_output open curl -sS -X PUT $api/c1 -d '{"truck":"T8","pallets":4,"card":
 expect_output "waiting for dock" curl -sS $api/b2
 expect_output "waiting for dock" curl -sS $api/b5
 expect_output "waiting for customs" curl -sS $api/c1
+../new/callkernel -d freight-data/directory.yaml --insecure init --all
 mapfile -t old_pids < <(cat freight-data/*.pid)
 kill -9 $freight "${old_pids[@]}"
 wait $freight 2>/dev/null || true
