@@ -156,35 +156,6 @@ func (n *Node) chooseOwnState(own membership.Node) membership.State {
 	return own.State
 }
 
-// updateEntriesOfOlderNodes writes the entries of the nodes of a counted service that run a release without the record.
-func (n *Node) updateEntriesOfOlderNodes() {
-	service := n.getService()
-	if service.Instances == 0 || n.record.Formation == membership.Unformed {
-		return
-	}
-	for _, m := range n.members.listMembers(reportInterval) {
-		if m.report.RecordDigest != 0 || !n.members.isConnected(m.report.Node) {
-			continue
-		}
-		entry, _ := n.record.FindNode(m.report.Node)
-		entry.Name, entry.IsSuspect, entry.IsRestarting, entry.ReplicaCount, entry.Zone = m.report.Node, false, false, 0, m.report.Zone
-		if listed, isListed := n.options.GetDirectory().GetNode(entry.Name); isListed {
-			copyListing(&entry, listed)
-		} else if service.DNS != "" {
-			setAddresses(&entry, n.members.listAddresses(entry.Name, m.report.ProcessID), m.report.Host)
-		}
-		switch {
-		case m.report.IsLeaving && (service.DNS != "" || n.getReplicaCount() == 1):
-			entry.State = membership.Leaving
-		case n.isListed(entry):
-			entry.State = membership.Active
-		}
-		if entry.State != "" && n.record.Differs(entry) {
-			n.setRecord(n.record.WithNode(entry))
-		}
-	}
-}
-
 // detectDeadNodes runs on each tick. It suspects a node that has been silent for its timeout, and declares it dead unless it
 // answers with a new entry. So a node that any other one reaches stays in the record, and a broken link moves nothing.
 func (n *Node) detectDeadNodes() {

@@ -271,7 +271,6 @@ func (n *Node) reconcileRecord(isTick bool) {
 	n.acceptRecordedGenerations()
 	n.updateOwnEntry()
 	if isTick {
-		n.updateEntriesOfOlderNodes()
 		n.detectDeadNodes()
 	}
 	n.updateBaseRecord()
