@@ -11,12 +11,12 @@ print_step() { printf '\n== %s\n' "$1"; }
 send_request() { curl --silent --show-error --fail --max-time 60 --retry 5 --retry-all-errors "$@"; }
 run_callkernel() { "$work/callkernel" --insecure --directory "$work/data/directory.yaml" "$@"; }
 
-# wait_until_healthy returns once every instance runs and has all its copies.
-wait_until_healthy() {
+# wait_until COMMAND... repeats COMMAND until it succeeds.
+wait_until() {
 	local deadline=$((SECONDS + 60))
-	until run_callkernel status >/dev/null 2>&1; do
+	until "$@" >/dev/null 2>&1; do
 		if ((SECONDS > deadline)) || ! kill -0 "$platform_pid" 2>/dev/null; then
-			echo "FAIL: the platform has exited, or is not healthy after 60 s. Its log:" >&2
+			echo "FAIL: the platform has exited, or '$*' still fails after 60 s. The platform's log:" >&2
 			cat "$work/log" >&2
 			exit 1
 		fi
@@ -28,7 +28,11 @@ print_step "Building and starting four services with three nodes each"
 go build -o "$work" ./examples/freight ./cmd/callkernel
 "$work/freight" -data-dir "$work/data" 2>"$work/log" &
 platform_pid=$!
-wait_until_healthy
+wait_until test -f "$work/data/docks-3.pid" # The platform writes its directory file before it starts any node.
+
+print_step "Creating the services"
+run_callkernel init --all
+wait_until run_callkernel status # It succeeds once every instance runs and has all its copies.
 
 print_step "Making a booking whose dock takes 8 s to answer"
 send_request -X PUT "$booking" -d '{"truck":"T7","pallets":12,"card":"visa","dock":"north","approval_seconds":8}' >/dev/null
@@ -43,7 +47,7 @@ done
 send_request --no-buffer "$booking/watch" | tee "$work/states"
 
 print_step "The nodes have restarted empty and copied the databases again"
-wait_until_healthy
+wait_until run_callkernel status
 run_callkernel status
 
 print_step "Charges at the payment provider"

@@ -71,6 +71,7 @@ func TestPausedLeaderCannotChargeAfterItsSuccessorHasAborted(t *testing.T) {
 			require.Error(t, command.Wait())
 		})
 	}
+	initServices(t, dataDirectory)
 	bookingURL := "http://" + apiAddress + "/bookings/b1"
 	countCharges := func(condition string) (count int) {
 		require.NoError(t, ledger.QueryRow("SELECT count(*) FROM charges WHERE "+condition).Scan(&count))

@@ -1,9 +1,10 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -18,6 +20,8 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/examples/freight/client"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -27,11 +31,51 @@ const (
 	validBody       = `{"truck": "T1", "pallets": 20, "card": "visa", "dock": "north", "approval_seconds": 0.5}`
 )
 
+// commandDirectory holds the callkernel command once buildCommand has run.
+var commandDirectory string
+
+var buildCommand = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("go", "build", "-o", commandDirectory, "../../cmd/callkernel").CombinedOutput()
+})
+
 func TestMain(m *testing.M) {
-	if os.Getenv(runMainVariable) == "" {
-		os.Exit(m.Run())
+	if os.Getenv(runMainVariable) != "" {
+		main()
+		return
 	}
-	main()
+	var err error
+	if commandDirectory, err = os.MkdirTemp("", "freight-command"); err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(commandDirectory)
+	m.Run()
+}
+
+// runCallkernel runs the callkernel command on the platform of dataDirectory, and returns its standard output.
+func runCallkernel(t *testing.T, dataDirectory string, args ...string) ([]byte, error) {
+	output, err := buildCommand()
+	require.NoError(t, err, string(output))
+	args = append([]string{"--insecure", "--directory", filepath.Join(dataDirectory, "directory.yaml")}, args...)
+	command := exec.CommandContext(t.Context(), filepath.Join(commandDirectory, "callkernel"), args...)
+	command.Stderr = t.Output()
+	return command.Output()
+}
+
+// initServices creates the services, whose nodes may still be starting.
+func initServices(t *testing.T, dataDirectory string) {
+	_, err := runCallkernel(t, dataDirectory, "init", "--all")
+	require.NoError(t, err)
+}
+
+// findLeader returns the node that runs the instance of service which owns routingKey.
+func findLeader(t *testing.T, dataDirectory, service, routingKey string) string {
+	var instances []adminapi.InstanceStatus
+	kerneltest.WaitUntil(t, "healthy instances of "+service, func() bool {
+		output, err := runCallkernel(t, dataDirectory, "status", "--json", "--service", service)
+		return err == nil && json.Unmarshal(output, &instances) == nil
+	})
+	// The instances are in order, and own equal ranges of shards.
+	return instances[((callkernel.GetShard(routingKey)+1)*len(instances)-1)/base.ShardCount].Replica.Leader
 }
 
 // writeDirectory returns a data directory whose nodes have free ports.
@@ -56,6 +100,7 @@ func startPlatform(t *testing.T) (dataDirectory, bookingsURL, chargesURL string)
 	dataDirectory, apiAddress, providerAddress := writeDirectory(t), kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t)
 	command := startMain(t, "-data-dir", dataDirectory, "-api", apiAddress, "-provider", providerAddress)
 	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait())) })
+	initServices(t, dataDirectory)
 	return dataDirectory, "http://" + apiAddress + "/bookings/", "http://" + providerAddress + "/charges"
 }
 
@@ -84,7 +129,7 @@ func TestBookingSurvivesDestroyedNodesAndIsUndoneByCancel(t *testing.T) {
 	require.Contains(t, sendRequest(t, "PUT", bookingsURL+"b0", strings.Replace(validBody, "T1", "T0", 1)), `200 {"state":"open"`)
 	// These nodes run the instances that have the row, the truck and the deposit of b1, and the dock of both.
 	for service, key := range map[string]string{"booking": "b1", "trucks": "T1", "payments": "b1", "docks": "north"} {
-		name := fmt.Sprint(service, "-", 1+(3*callkernel.GetShard(key)+2)/1024)
+		name := findLeader(t, dataDirectory, service, key)
 		content, err := os.ReadFile(filepath.Join(dataDirectory, name+".pid"))
 		require.NoError(t, err)
 		pid, err := strconv.Atoi(strings.TrimSpace(string(content)))
