@@ -131,7 +131,9 @@ func (f *initFlags) initService(ctx context.Context, s *session, snapshot *direc
 		return result, err
 	}
 	service, _ := adminapi.Deployment{Services: s.knownServices}.GetService(name)
-	request := initRequest{service: service, snapshot: snapshot, previous: previous, replacedID: f.replacedID, deadline: time.Now().Add(f.wait)}
+	request := initRequest{
+		service: service, instances: s.known, snapshot: snapshot, previous: previous, replacedID: f.replacedID, deadline: time.Now().Add(f.wait),
+	}
 	lock, err := request.obtainLock(ctx)
 	if lock == nil {
 		return result, err
@@ -191,8 +193,10 @@ func (r initResult) describeService() string {
 
 // initRequest is the work of the command on one service.
 type initRequest struct {
-	service  adminapi.Service
-	snapshot *directory.Snapshot
+	service adminapi.Service
+	// instances has those of all services.
+	instances adminapi.Fleet
+	snapshot  *directory.Snapshot
 	// previous is the content of the lock file, or nil.
 	previous   *directory.Lock
 	replacedID string
@@ -251,7 +255,14 @@ func (r *initRequest) askNodes(ctx context.Context, nodes []adminapi.NodeStatus)
 			return directory.ParseLock("the lock from node "+node.Node, []byte(result.Lock))
 		}
 	}
-	return r.adoptReleasedService(nodes)
+	lock, err := r.adoptReleasedService(nodes)
+	if err == nil {
+		err = r.checkStoredShards(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return lock, nil
 }
 
 // findSilentNode returns the error of the first node that has not answered, or nil.
