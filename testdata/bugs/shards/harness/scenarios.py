@@ -1,0 +1,186 @@
+"""Each scenario attempts what release b445def9 allowed, while runs are open in every shard. It requires the refusal, and then one call
+and one row for each idempotency key. Usage: scenarios.py FUNCTION."""
+import shutil, signal, sys
+from cluster import require_condition, require_text, run_scenario, wait_until
+
+SHARDS = {"payments-1": "0-511", "payments-2": "512-1023", "payments-3": "", "payments-4": ""}
+MOVED_SHARDS = {**SHARDS, "payments-1": "0-127", "payments-2": "128-1023"}
+MOVE_REFUSAL = 'a shard never changes its instance; set "shards" to "0-511" on payments-1 and "512-1023" on payments-2'
+
+
+def get_owner(_, shard):
+    return "payments-1" if shard < 512 else "payments-2"
+
+def omit_instance(name):
+    return {other: ranges for other, ranges in SHARDS.items() if other != name}
+
+def start_with_open_runs(cluster, shards=SHARDS, **settings):
+    cluster.start_services(shards, **settings)
+    cluster.submit_calls("booking-1", "hold")
+
+def require_refused_reload(cluster, shards, expected_text, **settings):
+    """Gives shards to every node. Those of payments refuse it, and the caller routes by the lock."""
+    cluster.write_directory(shards, [*cluster.processes, "operator"], **settings)
+    for node in cluster.processes:
+        if node.startswith("payments"):
+            require_text(expected_text, cluster.send_request(node, "reload").get("error"))
+    cluster.get_value("booking-1", "reload")
+    cluster.require_command(False, expected_text, "status")
+    cluster.submit_calls("booking-1", "charge")
+    cluster.submit_calls("payments-2", "charge")
+
+
+def move_by_reload(cluster):
+    start_with_open_runs(cluster)
+    require_refused_reload(cluster, MOVED_SHARDS, MOVE_REFUSAL)
+    cluster.distribute_directory(SHARDS)
+    cluster.check_rows(get_owner)
+
+def move_by_restart(cluster):
+    """Each owner's node in turn gets the directory at a restart, so its instance fails over to a node with the earlier one."""
+    start_with_open_runs(cluster)
+    for node, signal_number in (("payments-1", signal.SIGTERM), ("payments-2", signal.SIGKILL)):
+        cluster.stop_node(node, signal_number)
+        cluster.write_directory(MOVED_SHARDS, [node])
+        cluster.require_refused_start(node, MOVE_REFUSAL)
+        cluster.submit_calls("booking-1", "charge")
+        cluster.write_directory(SHARDS, [node])
+        cluster.start_nodes([node])
+        cluster.wait_until_healthy()
+    cluster.check_rows(get_owner)
+
+def move_to_new_instance(cluster):
+    """Only a new node and the caller have a directory in which that node is the whole service."""
+    start_with_open_runs(cluster, replicas=1)
+    cluster.write_directory({"payments-5": "0-1023"}, ["payments-5", "booking-1", "operator"], replicas=1)
+    cluster.start_nodes(["payments-5"])  # It has no lock.
+    cluster.require_command(False, "", "init", "payments", "--wait", "5s")
+    require_condition(cluster.get_value("payments-5", "rows") == {}, "payments-5 runs an instance")
+    cluster.stop_node("payments-5")
+    cluster.distribute_locks(["payments-5"])
+    cluster.require_refused_start("payments-5", 'it omits instance "payments-1"')
+    cluster.distribute_directory(SHARDS, replicas=1)
+    cluster.submit_calls("booking-1", "charge")
+    cluster.check_rows(get_owner)
+
+def drain_owner(cluster):
+    start_with_open_runs(cluster)
+    for flags in ((), ("--abandon-keys", "--abandon-failed"), ("--address", cluster.addresses["payments-2", "admin"])):
+        cluster.require_command(False, "owns shards 512-1023", "drain", "payments-2", *flags)
+    require_refused_reload(cluster, {**omit_instance("payments-2"), "payments-1": "0-1023"}, 'it omits instance "payments-2"')
+    cluster.distribute_directory(SHARDS)
+    cluster.check_rows(get_owner)
+
+def omit_undrained_instance(cluster):
+    start_with_open_runs(cluster)
+    cluster.stop_node("payments-4", signal.SIGKILL)
+    require_refused_reload(cluster, omit_instance("payments-4"), 'run "callkernel drain payments-4"')
+    cluster.require_command(False, "so ", "retire", "payments-4", "--yes")
+    cluster.write_directory(SHARDS, ["payments-4"])
+    cluster.start_nodes(["payments-4"])
+    cluster.distribute_directory(SHARDS)
+    cluster.check_rows(get_owner)
+
+def remove_and_relist(cluster):
+    """Removes an instance without shards as documented, with a restart of a node that still lists it. Only a new name can follow it."""
+    start_with_open_runs(cluster)
+    cluster.require_command(True, "payments-4 is removed", "drain", "payments-4")
+    cluster.require_command(False, "final", "drain", "payments-4", "--undo")
+    cluster.distribute_locks(cluster.processes)
+    cluster.stop_node("payments-3", signal.SIGKILL)
+    cluster.start_nodes(["payments-3"])
+    cluster.distribute_directory(omit_instance("payments-4"))
+    require_condition(cluster.stop_node("payments-4") == 0, "Shutdown of the removed node has failed")
+    cluster.wait_until_healthy()
+    require_refused_reload(cluster, SHARDS, "a drained name is final")
+    cluster.write_directory(SHARDS, ["payments-4"])
+    cluster.require_refused_start("payments-4", "a drained name is final")
+    shutil.rmtree("payments-4")
+    cluster.require_refused_start("payments-4", "a drained name is final")
+    with_new_name = {**omit_instance("payments-4"), "payments-5": ""}
+    cluster.distribute_directory(with_new_name)
+    cluster.write_directory(with_new_name, ["payments-5"])
+    cluster.distribute_locks(["payments-5"])
+    cluster.start_nodes(["payments-5"])
+    cluster.init_services()
+    cluster.check_rows(get_owner)
+
+def change_instance_count(cluster):
+    nodes = dict.fromkeys(SHARDS, "")
+    start_with_open_runs(cluster, nodes, instances=2, keyed=True)
+    require_refused_reload(cluster, nodes, 'set "instances: 2" and "keyed: true"', instances=4, keyed=True)
+    cluster.stop_node("booking-1")
+    cluster.start_nodes(["booking-1"])
+    cluster.submit_calls("booking-1", "charge")
+    cluster.distribute_directory(nodes, instances=2, keyed=True)
+    cluster.check_rows(lambda _, shard: f"payments.{shard // 512}")
+
+def retire_owner(cluster):
+    """A lost single copy keeps its shards, through an empty successor. The lost database is refused when it returns."""
+    cluster.start_services(SHARDS, replicas=1)
+    cluster.stop_node("payments-2", signal.SIGKILL)
+    shutil.move("payments-2", "lost-disk")
+    cluster.require_command(False, "owns shards", "retire", "payments-2", "--yes", "--remove")
+    wait_until("the peers have retired payments-2", lambda: cluster.run_command("retire", "payments-2", "--yes").returncode == 0)
+    cluster.start_nodes(["payments-2"])
+    require_condition(cluster.get_value("payments-2", "rows") == {}, "payments-2 has started empty without the command")
+    cluster.require_command(True, "runs with an empty database", "retire", "payments-2", "--yes")
+    cluster.wait_until_healthy()
+    cluster.submit_calls("booking-1", "charge")
+    require_condition(any(instance == "payments-2" for instance, _, _ in cluster.list_rows()), "the successor gets no call")
+    cluster.stop_node("payments-2")
+    shutil.move("payments-2", "successor-disk"), shutil.move("lost-disk", "payments-2")
+    cluster.distribute_locks(["payments-2"])
+    cluster.start_nodes(["payments-2"])
+    wait_until("the lost database is fenced", lambda: "has given the instance generation" in cluster.run_command("status").stdout)
+    require_condition(cluster.get_value("payments-2", "rows") == {}, "the retired database runs")
+
+def separate_nodes(cluster):
+    """The operation that replaces moves: the instances keep their names and shards, and other nodes take them over."""
+    start_with_open_runs(cluster)
+    settings, nodes = {"instances": len(SHARDS), "keyed": True}, dict.fromkeys(SHARDS, "")
+    for node in ["booking-1", *SHARDS]:
+        cluster.stop_node(node)
+        cluster.write_directory(nodes, [node, "operator"], **settings)
+        cluster.start_nodes([node])
+        cluster.submit_calls("booking-1", "charge")
+        cluster.wait_until_healthy()
+    added = {"payments-5": "", "payments-6": ""}
+    cluster.distribute_directory({**nodes, **added}, **settings)
+    cluster.write_directory({**nodes, **added}, added, **settings)
+    cluster.distribute_locks(added)
+    cluster.start_nodes(added)
+    cluster.wait_until_healthy()
+    cluster.distribute_directory({"payments-3": "", "payments-4": "", **added}, **settings)
+    for node in ("payments-1", "payments-2"):
+        require_condition(cluster.stop_node(node) == 0, f"Shutdown of {node} has failed")
+        shutil.rmtree(node)
+    cluster.check_rows(get_owner)
+
+def upgrade_after_move(cluster):
+    """Release b445def9 gives all shards of payments-2 to payments-3. The idempotency keys stay at payments-2, and are found after the upgrade."""
+    moved = {**SHARDS, "payments-2": "", "payments-3": "512-1023"}
+    cluster.start_services(SHARDS, "./old-node", replicas=1)
+    earlier_keys = {key for _, _, key in cluster.call_ids}
+    cluster.write_directory(moved, ["payments-2", "operator"], replicas=1)
+    cluster.get_value("payments-2", "reload")
+    cluster.require_command(False, "finish or undo each shard move", "init", "payments")
+    cluster.distribute_directory(moved, replicas=1)
+    cluster.wait_until_healthy()
+    cluster.init_services()
+    for node in list(cluster.processes):
+        cluster.stop_node(node)
+        cluster.start_nodes([node])
+        cluster.wait_until_healthy()
+        cluster.check_keys()
+    cluster.require_command(False, "would delete idempotency keys", "drain", "payments-2")
+    cluster.stop_node("payments-2")
+    remaining_keys = {key for _, key, _ in cluster.list_rows()}
+    moved_key = next(key for service, _, key in cluster.call_ids if service == "payments" and key not in remaining_keys)
+    require_condition("error" in cluster.send_request("payments-1", "charge", moved_key, timeout=2), "a Submit has not waited for the former owner")
+    cluster.start_nodes(["payments-2"])
+    cluster.submit_calls("payments-1", "charge")
+    cluster.check_rows(lambda key, shard: get_owner(key, shard) if key in earlier_keys or shard < 512 else "payments-3")
+
+
+run_scenario(globals()[sys.argv[1]])
