@@ -89,7 +89,7 @@ func (a *application) readStoredResult(ctx context.Context, row event) {
 		result, err := methods[row.Plan.Kind].GetResult(ctx, tx, row.CallID)
 		if err == nil {
 			read := describeResult(resultRead, row.Plan, result)
-			if isRequestExpired(result) {
+			if result.IsRequestExpired {
 				read.Retention = a.Retention
 			}
 			a.record(read)

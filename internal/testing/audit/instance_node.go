@@ -38,7 +38,7 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 	}
 	a.record(event{Kind: nodeOpened})
 	clientCtx := context.WithoutCancel(ctx) // Shutdown happens under load.
-	go a.reportStats(func() error { return checkReady(opened) }, func() (callkernel.NodeStats, error) { return opened.GetStats(), nil })
+	go a.reportStats(opened.CheckReady, func() (callkernel.NodeStats, error) { return opened.GetStats(), nil })
 	if a.Mode == loadMode && a.Retention == 0 { // With a short retention, a resubmission may make a new call.
 		go a.runSubmissionClient(clientCtx, opened)
 	}

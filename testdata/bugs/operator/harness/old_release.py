@@ -3,6 +3,7 @@ from load import *
 
 UPGRADE_STEP = "stop all nodes of its service"
 os.environ["CALLKERNEL_REQUIRE_INIT"] = "1"
+require_init()
 
 
 def has_logged_upgrade_step(name):
