@@ -26,9 +26,16 @@ func TestForceContinuesFromLatestOfVacuumedReplicas(t *testing.T) {
 	s := newNodeService(t, 3, callkernel.Service{Instances: 1, Keyed: true})
 	s.startAllNodes()
 	require.Equal(t, 1, s.chargeAmount(0, "first", 7))
-	s.waitUntil("the instance has three copies", func() bool {
-		return slices.ContainsFunc(s.nodes[s.findRunner("payments.0")].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool { return replica.Copies == 3 })
-	})
+	waitForCopies := func() {
+		s.waitUntil("every node has a copy that votes", func() bool {
+			return !slices.ContainsFunc(s.nodes, func(node *callkernel.Node) bool {
+				return node.CheckReady() != nil || !slices.ContainsFunc(node.GetStats().Replicas, func(replica callkernel.ReplicaStats) bool {
+					return replica.HasData && replica.Copies == 3
+				})
+			})
+		})
+	}
+	waitForCopies()
 	require.NoError(t, s.nodes[0].ShutdownForRestart(s.ctx))
 	require.Equal(t, 2, s.chargeAmount(1, "second", 7))
 	for index, node := range s.nodes {
@@ -55,6 +62,7 @@ func TestForceContinuesFromLatestOfVacuumedReplicas(t *testing.T) {
 	require.ErrorContains(t, s.nodes[0].ForceInstance(s.ctx, "payments.0"), "no usable replica")
 	s.waitUntil("the reports from before the files were opened have been replaced", func() bool { return s.nodes[latestIndex].ForceInstance(s.ctx, "payments.0") == nil })
 	require.Equal(t, 3, s.chargeAmount(0, "third", 7))
+	waitForCopies()
 }
 
 func TestSingleCopyThatWasVacuumedAfterPowerLossNeedsAdopt(t *testing.T) {
