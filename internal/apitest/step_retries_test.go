@@ -171,6 +171,27 @@ func TestChildOfUnknownServiceIsRetried(t *testing.T) {
 	require.ErrorIs(t, node.GetStatus(id).Err, callkernel.ErrUnknownService)
 }
 
+// outcomeInterceptor sends the error of each execution.
+type outcomeInterceptor chan error
+
+func (outcomeInterceptor) InterceptCall(context.Context, string, func(key, value string)) {}
+
+func (i outcomeInterceptor) InterceptExecution(ctx context.Context, _ callkernel.CallInfo) (context.Context, func(error)) {
+	return ctx, func(err error) { i <- err }
+}
+
+func TestInterceptorGetsErrorOfRetriedStep(t *testing.T) {
+	_, nodes := newCluster(t, "payments-1")
+	outcomes := make(outcomeInterceptor, 1)
+	nodes[0].Config.Interceptor = outcomes
+	startNode(nodes[0], handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		_, err := callkernel.Do(ctx, run, "card", func(context.Context) (bool, error) { return false, errTransient })
+		return err
+	}, slowRetries))
+	kerneltest.Call(nodes[0], charge, 1)
+	require.Equal(t, errTransient, receiveValue(t, outcomes))
+}
+
 func TestReturnedErrorSelectsNoRetry(t *testing.T) {
 	t.Parallel()
 	for name, convert := range map[string]func(cardErr error) error{
