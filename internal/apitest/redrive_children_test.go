@@ -205,6 +205,22 @@ func TestRedriveIsSuspendedIfFailedChildWithEffectsChangesItsMethod(t *testing.T
 	require.Equal(t, []int{1}, listEffects(t, booking.callee, "charge"))
 }
 
+// requireSignalsInEachRun re-drives a booking. Unless isUndone, the Do that has signalled the compensated child stands, so that is refused.
+func requireSignalsInEachRun(t *testing.T, parent *kerneltest.Node, payloads chan []int, isUndone bool) {
+	t.Helper()
+	id := kerneltest.Call(parent, book, 1)
+	for runIndex := range cap(payloads) {
+		if runIndex > 0 {
+			id = redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID
+		}
+		if status := parent.WaitForState(id, callkernel.StateFailed); runIndex == 0 || isUndone {
+			require.Equal(t, []int{1, 2, 3}, receiveValue(t, payloads))
+		} else {
+			require.ErrorIs(t, status.Err, callkernel.ErrRedriveRefused)
+		}
+	}
+}
+
 func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
 	t.Parallel()
 	for name, hasAbortHook := range map[string]bool{"steps that stand": false, "steps that OnAbort undoes": true} {
@@ -240,18 +256,7 @@ func TestCompensatedChildReceivesEachSignalOnceInEachRedrive(t *testing.T) {
 					book.OnAbort(k, func(context.Context, *callkernel.AbortedRun, int) (callkernel.TxFunc, error) { return nil, nil })
 				}
 			})
-			id := kerneltest.Call(parent, book, 1)
-			for runIndex := range cap(payloads) {
-				if runIndex > 0 {
-					id = redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID
-				}
-				if runIndex > 0 && !hasAbortHook { // The Do that has signalled the compensated child stands.
-					require.ErrorIs(t, parent.WaitForState(id, callkernel.StateFailed).Err, callkernel.ErrRedriveRefused)
-					continue
-				}
-				require.Equal(t, []int{1, 2, 3}, receiveValue(t, payloads))
-				parent.WaitForState(id, callkernel.StateFailed)
-			}
+			requireSignalsInEachRun(t, parent, payloads, hasAbortHook)
 		})
 	}
 }

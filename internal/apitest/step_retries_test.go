@@ -52,9 +52,9 @@ func payWithInvisibleFallback(callStep func(func() error) error, chargeCard func
 	}, unlimitedRetries, callkernel.WithAttemptTimeout(kerneltest.Timeout))
 }
 
-func waitForSuspendedRun(t *testing.T, node *kerneltest.Node, method string) {
+func waitForSuspendedCharge(t *testing.T, node *kerneltest.Node) {
 	t.Helper()
-	kerneltest.WaitUntil(t, "a suspended run", func() bool { return getMethodStats(node, method).SuspendedRuns == 1 })
+	kerneltest.WaitUntil(t, "a suspended run", func() bool { return getMethodStats(node, "payments.charge").SuspendedRuns == 1 })
 }
 
 func TestOutageOfStepSuspendsRunAndNeverReachesHandler(t *testing.T) {
@@ -75,7 +75,7 @@ func TestOutageOfStepSuspendsRunAndNeverReachesHandler(t *testing.T) {
 				}, &fallbackCount))
 				startNode(caller)
 				id := kerneltest.Call(caller, charge, 1)
-				waitForSuspendedRun(t, callee, "payments.charge")
+				waitForSuspendedCharge(t, callee)
 				require.True(t, log.hasMatch.Load())
 
 				isRepaired.Store(true)
@@ -153,9 +153,9 @@ func TestOnlyCallThatIsNoChildHasDefaultLimit(t *testing.T) {
 	require.Equal(t, 12, parent.WaitForState(kerneltest.Call(parent, charge, 1), callkernel.StateFailed).Attempt)
 
 	id := kerneltest.Call(parent, book, 1)
-	waitForSuspendedRun(t, callee, "payments.charge")
+	waitForSuspendedCharge(t, callee)
 	callee.Restart()
-	waitForSuspendedRun(t, callee, "payments.charge")
+	waitForSuspendedCharge(t, callee)
 	isRepaired.Store(true)
 	requireDone(t, parent, book, id, 1)
 	require.Equal(t, []int{2}, listEffects(t, callee, "charge"))
@@ -167,7 +167,7 @@ func TestChildOfUnknownServiceIsRetried(t *testing.T) {
 		return callkernel.Permanent(err)
 	}, unlimitedRetries))
 	id := kerneltest.Call(node, charge, 1)
-	waitForSuspendedRun(t, node, "payments.charge")
+	waitForSuspendedCharge(t, node)
 	require.ErrorIs(t, node.GetStatus(id).Err, callkernel.ErrUnknownService)
 }
 

@@ -209,7 +209,8 @@ func (r *redrives) checkSearch() error {
 		}
 		for index, status := range failed {
 			isRefusal := log.wasRefused && index == len(failed)-1
-			if status.RedrivenAs.IsZero() != isRefusal || index > 0 && (status.Redrives != failed[index-1].CallID || status.CallID != failed[index-1].RedrivenAs) {
+			isLinked := index == 0 || status.Redrives == failed[index-1].CallID && status.CallID == failed[index-1].RedrivenAs
+			if status.RedrivenAs.IsZero() != isRefusal || !isLinked {
 				return fmt.Errorf("the failed calls of shipment %d are not one chain: %+v", key, failed)
 			}
 		}
