@@ -1,4 +1,4 @@
-# A replicated fleet of an earlier release is upgraded node by node under load, with open runs. It has nodes that call Open, listed
+# A replicated fleet of release b445def9 is upgraded node by node under load, with open runs. It has nodes that call Open, listed
 # nodes that call OpenNode, and nodes from DNS. Run it with --old-testbed, the testbed executable of that release.
 duration: 70s
 services:

@@ -1,4 +1,4 @@
-# A fleet of an earlier release is upgraded node by node under load, with open runs, and has to end replicated.
+# A fleet of release b445def9 is upgraded node by node under load, with open runs.
 # Run it with --old-testbed, the testbed executable of that release.
 duration: 50s
 services:
@@ -27,7 +27,6 @@ loads:
       cancel: 0.05
 faults:
   - {kind: upgrade, at: 5s, until: 35s}
-  # By now, a disk can be lost.
   - {kind: destroy, targets: [booking], at: 44s, for: 500ms}
   - {kind: destroy, targets: [trucks], at: 44s, for: 500ms}
   - {kind: destroy, targets: [payments], at: 44s, for: 500ms}

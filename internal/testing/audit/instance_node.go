@@ -26,9 +26,7 @@ func (a *application) runNode(ctx context.Context, directory *callkernel.Directo
 		Name:    a.Name, DataDirectory: filepath.Dir(a.DatabasePath), Directory: directory, ListenAddress: a.ListenAddress, TLS: &a.TLS,
 		Retention: a.Retention, IdempotencyKeyRetention: a.KeyRetention, SchemaVersion: a.SchemaVersion, Setup: a.setUpInstance,
 	}
-	for _, method := range methods {
-		config.ResultHooks = append(config.ResultHooks, method)
-	}
+	declareResultHooks(&config)
 	if a.ResolverAddress != "" {
 		config.Resolver = dnsserver.NewResolver(a.ResolverAddress)
 	}

@@ -9,3 +9,6 @@ import (
 )
 
 func initService(ctx context.Context, opened *callkernel.Node) error { return opened.InitService(ctx) }
+
+// declareResultHooks has no effect, since b445def9 lacks NodeConfig.ResultHooks.
+func declareResultHooks(*callkernel.NodeConfig) {}
