@@ -19,7 +19,8 @@ func openExampleKernel(ctx context.Context) (k *callkernel.Kernel, shutdown func
 	directory, err := callkernel.NewDirectory(callkernel.Instance{Name: "shop-1", Service: "shop", Address: "127.0.0.1:7001"})
 	exitOnError(err)
 	k, err = callkernel.Open(ctx, callkernel.Config{
-		Instance: "shop-1", Path: filepath.Join(dataDirectory, "shop-1.db"), Directory: directory, ListenAddress: "127.0.0.1:0", Insecure: true, Development: true,
+		Instance: "shop-1", Path: filepath.Join(dataDirectory, "shop-1.db"), Directory: directory, ListenAddress: "127.0.0.1:0",
+		Insecure: true, Development: true,
 	})
 	exitOnError(err)
 	return k, func() {

@@ -19,10 +19,9 @@ type Mode = base.Mode
 const (
 	// ModeActive is normal operation.
 	ModeActive = base.ModeActive
-	// ModeUnconfirmed is a new database that its peers have yet to confirm, since it might stand in for one that is lost or not
-	// mounted. Transactions and lookups wait, except for [Kernel.Migrate], those of NodeConfig.Setup, and an Update before
-	// [Kernel.Start] that only changes the schema.
-	// A single copy also has this mode after a reboot, until its peers have confirmed that it was not rolled back.
+	// ModeUnconfirmed is a single copy after a reboot, until its peers have confirmed that it was not rolled back, or
+	// [Kernel.ConfirmInstance] declares that. Transactions and lookups wait, except for [Kernel.Migrate], those of
+	// NodeConfig.Setup, and an Update before [Kernel.Start] that only changes the schema.
 	ModeUnconfirmed = base.ModeUnconfirmed
 	// ModeQuarantined is a copied or moved database. Transactions and lookups return [ErrFenced]
 	// until every peer has confirmed that it lost nothing.

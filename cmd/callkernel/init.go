@@ -22,8 +22,10 @@ const initPollInterval = 250 * time.Millisecond
 
 type initFlags struct {
 	selectsAll, printsLock bool
-	replacedID             string
-	wait                   time.Duration
+	// isForced exists for its error message.
+	isForced   bool
+	replacedID string
+	wait       time.Duration
 }
 
 // initResult is the output of the command for one service.
@@ -42,7 +44,6 @@ type initResult struct {
 
 func newInitCommand(c *cli) *cobra.Command {
 	var flags initFlags
-	var isForced bool
 	command := &cobra.Command{
 		Use:   "init {SERVICE... | --all}",
 		Short: "Create a service, and write its lock file",
@@ -58,23 +59,22 @@ After the loss of all disks and backups, --replace OLD_ID creates empty instance
   callkernel init trucks --print > trucks.lock`,
 		ValidArgsFunction: c.completeServiceName,
 		Args:              func(_ *cobra.Command, names []string) error { return flags.validateArguments(c, names) },
-		RunE: func(command *cobra.Command, names []string) error {
-			if c.usesObserver(names, isForced) {
-				return c.initService(command.Context(), names[0], isForced)
-			}
-			return c.runChange(flags.initServices)(command, names)
-		},
+		RunE:              c.runChange(flags.initServices),
 	}
 	command.Flags().BoolVar(&flags.selectsAll, "all", false, "use every service of the directory")
 	command.Flags().BoolVar(&flags.printsLock, "print", false, "print the lock instead of writing its file")
 	command.Flags().StringVar(&flags.replacedID, "replace", "", "declare that all disks of the service with `OLD_ID` are lost")
 	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "time to wait for the nodes to start and to create the instances")
-	command.Flags().BoolVar(&isForced, "force", false, "declare that no silent peer knows an earlier database of the service")
+	command.Flags().BoolVar(&flags.isForced, "force", false, "")
+	command.Flags().Lookup("force").Hidden = true
 	return command
 }
 
 func (f *initFlags) validateArguments(c *cli, names []string) error {
 	switch {
+	case f.isForced:
+		return errors.New(`--force no longer exists. A new service needs only "init". For a single copy that waits after a reboot, run ` +
+			`"callkernel confirm INSTANCE"; after the loss of all disks, "callkernel init SERVICE --replace OLD_ID"`)
 	case f.selectsAll == (len(names) > 0):
 		return errors.New("name at least one service, or pass --all without a name")
 	case len(names) != 1 && f.replacedID != "":
@@ -118,7 +118,7 @@ func (f *initFlags) initServices(ctx context.Context, s *session, names []string
 	}
 	group.Wait()
 	results = slices.DeleteFunc(results, func(result initResult) bool { return result.Service == "" })
-	return errors.Join(append(failures, f.printResults(s, results))...)
+	return errors.Join(errors.Join(failures...), f.printResults(s, results))
 }
 
 func (f *initFlags) initService(ctx context.Context, s *session, snapshot *directory.Snapshot, name string) (initResult, error) {

@@ -42,9 +42,10 @@ func (d *deployment) openEmptyKernel(instance string) (_ *callkernel.Kernel, sto
 	loaded, err := callkernel.LoadDirectory(d.getPath("directory.yaml"))
 	require.NoError(d.tb, err)
 	stem := d.getPath("instances/" + instance)
-	k, err := callkernel.Open(base.WithEnvironment(d.tb.Context(), base.Environment{RequiresInit: true}), callkernel.Config{
-		Instance: instance, Path: filepath.Join(d.tb.TempDir(), instance+".db"), Directory: loaded, Logger: slog.New(slog.NewTextHandler(d.tb.Output(), nil)),
-		TLS: &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"},
+	k, err := callkernel.Open(d.tb.Context(), callkernel.Config{
+		Instance: instance, Path: filepath.Join(d.tb.TempDir(), instance+".db"), Directory: loaded,
+		Logger: slog.New(slog.NewTextHandler(d.tb.Output(), nil)),
+		TLS:    &callkernel.TLSConfig{CAFile: d.getPath("ca.crt"), CertFile: stem + ".crt", KeyFile: stem + ".key"},
 	})
 	require.NoError(d.tb, err)
 	server, err := admin.Start(k, admin.Options{})
@@ -104,14 +105,15 @@ func TestInitRefusesInvalidArguments(t *testing.T) {
 	t.Parallel()
 	d := newInitDeployment(t)
 	for expected, args := range map[string][]string{
-		"name at least one service":             {},
-		"or pass --all without a name":          {"--all", "web"},
-		`service "shop" is not in`:              {"shop"},
-		"--replace needs exactly one service":   {"--all", "--replace=0000000000000001"},
-		`service id "12" is not a positive`:     {"web", "--replace=12"},
-		"--print needs exactly one service":     {"--all", "--print"},
-		"not from --instance or --service":      {"--all", "--service=web"},
-		"needs --directory instead of --addres": {"web", "--address=localhost:1"},
+		"name at least one service":              {},
+		"or pass --all without a name":           {"--all", "web"},
+		`service "shop" is not in`:               {"shop"},
+		"--replace needs exactly one service":    {"--all", "--replace=0000000000000001"},
+		`service id "12" is not a positive`:      {"web", "--replace=12"},
+		"--print needs exactly one service":      {"--all", "--print"},
+		"not from --instance or --service":       {"--all", "--service=web"},
+		"callkernel confirm INSTANCE":            {"web", "--force"},
+		"needs --directory instead of --address": {"web", "--address=localhost:1"},
 	} {
 		assert.Contains(t, d.runCLI(exitUsage, append([]string{"init"}, args...)...).stderr, expected)
 	}
@@ -129,6 +131,7 @@ func runInitOnReleasedNodes(t *testing.T, directoryFile string, memberships ...b
 				Node: name, Service: "payments", Membership: membership, Replicas: []base.ReplicaStats{{Instance: name, HasData: true}},
 			}))
 		})
+		routes.HandleFunc("GET /api/v1/stats", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })
 		server := httptest.NewServer(routes)
 		defer server.Close()
 		content += fmt.Sprintf("- {name: %s, service: payments, address: '127.0.0.1:0', admin_address: %q}\n", name, server.Listener.Addr())
@@ -154,7 +157,8 @@ func TestInitDrawsOneIDForReleasedSingleCopies(t *testing.T) {
 	require.Zero(t, runInitOnReleasedNodes(t, directoryFile, base.MembershipStats{}).exitCode)
 	lock, err := directory.LoadLock(directoryFile, "payments")
 	require.NoError(t, err)
-	assert.Equal(t, fmt.Sprintf("Service payments exists with id %s.\n", lock.ID), runInitOnReleasedNodes(t, directoryFile, base.MembershipStats{}).stdout)
+	repeated := runInitOnReleasedNodes(t, directoryFile, base.MembershipStats{})
+	assert.Equal(t, fmt.Sprintf("Service payments exists with id %s.\n", lock.ID), repeated.stdout)
 }
 
 func TestDevelopmentNeedsLoopbackOrItsAuthority(t *testing.T) {

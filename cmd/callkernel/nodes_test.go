@@ -122,7 +122,6 @@ func (d *nodeDeployment) startNode(index int, config callkernel.NodeConfig) {
 		d.networks[index] = network
 		return network
 	}}
-	environment.RequiresInit = true
 	environment.ReportedDatabaseFormat = base.GetEnvironment(ctx).ReportedDatabaseFormat
 	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, environment), config)
 	require.NoError(d.tb, err)

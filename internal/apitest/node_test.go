@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -37,7 +36,6 @@ func newNodeService(t *testing.T, nodeCount int, service callkernel.Service) *no
 func newSerialNodeService(t *testing.T, nodeCount int, service callkernel.Service) *nodeService {
 	ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
 	t.Cleanup(cancel)
-	ctx = base.WithEnvironment(ctx, base.Environment{RequiresInit: true})
 	s := &nodeService{t: t, ctx: ctx, nodes: make([]*callkernel.Node, nodeCount)}
 	var entries []callkernel.Instance
 	for index := range nodeCount {

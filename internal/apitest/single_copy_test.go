@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestServiceOfOneNodeNeedsReplicaCountOrDevelopment(t *testing.T) {
 	t.Parallel()
-	ctx := base.WithEnvironment(t.Context(), base.Environment{RequiresInit: true})
+	ctx := t.Context()
 	directory, err := callkernel.NewDirectoryWithServices([]callkernel.Service{{Name: "booking", Replicas: 1}},
 		callkernel.Instance{Name: "booking-1", Service: "booking", Address: kerneltest.ReserveAddress(t)},
 		callkernel.Instance{Name: "payments-1", Service: "payments", Address: kerneltest.ReserveAddress(t)})

@@ -56,7 +56,9 @@ func (s *Snapshot) NewLock(service string, id ServiceID) *Lock {
 
 // FindInstance returns the listed instance called name.
 func (l *Lock) FindInstance(name string) (LockedInstance, bool) {
-	index, isFound := slices.BinarySearchFunc(l.Instances, name, func(instance LockedInstance, name string) int { return cmp.Compare(instance.Name, name) })
+	index, isFound := slices.BinarySearchFunc(l.Instances, name, func(instance LockedInstance, name string) int {
+		return cmp.Compare(instance.Name, name)
+	})
 	if !isFound {
 		return LockedInstance{}, false
 	}

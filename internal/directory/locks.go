@@ -16,7 +16,8 @@ type LockState struct {
 }
 
 func (s LockState) equals(other LockState) bool {
-	return s.content == other.content && s.Lock.Equals(other.Lock) && (s.Err == nil) == (other.Err == nil) && (s.Err == nil || s.Err.Error() == other.Err.Error())
+	return s.content == other.content && s.Lock.Equals(other.Lock) && (s.Err == nil) == (other.Err == nil) &&
+		(s.Err == nil || s.Err.Error() == other.Err.Error())
 }
 
 // Locks holds a LockState for each service name.

@@ -82,17 +82,6 @@ func ParseShards(text string) (ShardSet, error) {
 	return shards, nil
 }
 
-// IsRankedWithin reports whether name, one of candidates, is among the first count results of Rank. It rarely reads all candidates.
-func IsRankedWithin(subject, name string, candidates []string, count int) bool {
-	scored := scoreName(subject, name)
-	for index := 0; index < len(candidates) && count > 0; index++ {
-		if compareScores(scoreName(subject, candidates[index]), scored) < 0 {
-			count--
-		}
-	}
-	return count > 0
-}
-
 type scoredName struct {
 	score uint64
 	name  string

@@ -48,10 +48,10 @@ func (e *Engine) UpdateBeforeStart(ctx context.Context, source Source, fn TxFunc
 	return e.UpdateFrom(ctx, source, fn)
 }
 
-// DeclareFirstStart queues protocol.Machine.DeclareFirstStart.
-func (e *Engine) DeclareFirstStart() {
+// DeclareCurrent queues protocol.Machine.DeclareCurrent.
+func (e *Engine) DeclareCurrent() {
 	e.post(notice(func() {
-		e.machine.DeclareFirstStart()
+		e.machine.DeclareCurrent()
 		e.Wake()
 	}))
 }

@@ -35,8 +35,8 @@ type Options struct {
 	Recovery *base.RecoverOptions
 	// Leadership is set for a replicated database.
 	Leadership *Leadership
-	// IsServiceRestored is that of protocol.Options.
-	IsServiceRestored bool
+	// IsRestored is that of protocol.Options.
+	IsRestored bool
 	// Succession is used if the database is new.
 	Succession protocol.Succession
 	// NoteGeneration is that of protocol.Options. The writer calls it.

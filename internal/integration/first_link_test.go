@@ -52,7 +52,7 @@ func testCallsWithStaleRecords(t *testing.T, staleCount, currentCount int) {
 	for _, index := range slices.Concat(ranked[:staleCount], ranked[3:3+currentCount]) {
 		hosts = append(hosts, getLedgerHost(index).String())
 	}
-	environment := base.Environment{RequiresInit: true, LookupHost: func(context.Context, string) ([]string, error) { return slices.Clone(hosts), nil }}
+	environment := base.Environment{LookupHost: func(context.Context, string) ([]string, error) { return slices.Clone(hosts), nil }}
 	shop, err := callkernel.OpenNode(base.WithEnvironment(production.ctx, environment), config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, shop.Shutdown(production.ctx)) }()

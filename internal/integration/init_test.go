@@ -274,7 +274,7 @@ func TestDiskWithDataAndNoIDAdoptsTheLock(t *testing.T) {
 		s.waitForKernels()
 		s.abortNodes(all...)
 		for _, config := range s.configs {
-			for _, name := range []string{"membership", "deployment", "locks"} {
+			for _, name := range []string{"membership", "locks"} {
 				require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, config.Name+".db.replicas", name)))
 			}
 		}

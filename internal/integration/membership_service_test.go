@@ -72,7 +72,6 @@ func newLedgerService(t *testing.T, nodeCount int, settings callkernel.Service) 
 func newLedgerServiceOnPort(t *testing.T, nodeCount int, settings callkernel.Service, port string) *ledgerService {
 	ctx, cancel := context.WithTimeout(t.Context(), kerneltest.Timeout)
 	t.Cleanup(cancel)
-	ctx = base.WithEnvironment(ctx, base.Environment{RequiresInit: true})
 	s := &ledgerService{t: t, ctx: ctx, settings: settings, port: port, directory: new(callkernel.Directory), nodes: make([]*callkernel.Node, nodeCount)}
 	server, err := dnsserver.Start(func(string) []netip.Addr {
 		s.mutex.Lock()
@@ -149,7 +148,7 @@ func (s *ledgerService) startNodes(indexes ...int) {
 func (s *ledgerService) startNodeWithFullDisk(index int) (restoreWrites func()) {
 	s.t.Helper()
 	var hasSpace atomic.Bool
-	ctx := base.WithEnvironment(s.ctx, base.Environment{RequiresInit: true, FileHooks: base.FileHooks{BeforeWrite: func(path string, _ int64, _ int) error {
+	ctx := base.WithEnvironment(s.ctx, base.Environment{FileHooks: base.FileHooks{BeforeWrite: func(path string, _ int64, _ int) error {
 		if strings.HasPrefix(filepath.Base(path), "ledger.") && !hasSpace.Load() {
 			return syscall.ENOSPC
 		}

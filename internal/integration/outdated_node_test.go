@@ -67,7 +67,8 @@ func TestRestartedNodesLeaveInstanceToAbsentNodeThatUsesOpen(t *testing.T) {
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1)
 	k, err := callkernel.Open(s.ctx, callkernel.Config{
-		Instance: "ledger-2", Path: s.getDatabasePath(2, "ledger-2"), Directory: s.directory, Insecure: true, Development: true, Logger: s.configs[0].Logger,
+		Instance: "ledger-2", Path: s.getDatabasePath(2, "ledger-2"), Directory: s.directory, Insecure: true, Development: true,
+		Logger: s.configs[0].Logger,
 	})
 	require.NoError(t, err)
 	require.NoError(t, k.Start(s.ctx))

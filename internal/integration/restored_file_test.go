@@ -116,7 +116,8 @@ func TestBackupReplacesEmptyDatabaseOfRestartedNodes(t *testing.T) {
 	s.publishNodes(0, 1, 2)
 	s.startNodes(0, 1, 2)
 	shop, err := callkernel.Open(s.ctx, callkernel.Config{
-		Instance: "shop-1", Path: filepath.Join(t.TempDir(), "shop-1.db"), Directory: s.directory, Insecure: true, Development: true, Logger: s.configs[0].Logger,
+		Instance: "shop-1", Path: filepath.Join(t.TempDir(), "shop-1.db"), Directory: s.directory, Insecure: true, Development: true,
+		Logger: s.configs[0].Logger,
 	})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, shop.Shutdown(s.ctx)) }()

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	fileName = "membership"
-	// deploymentFileName holds the first record that had the deployment id. Only that id is read.
-	deploymentFileName = "deployment"
-	formatVersion      = 1
+	fileName      = "membership"
+	formatVersion = 1
 )
 
 // Stored is the content of a node's file.
@@ -40,17 +38,8 @@ type header struct {
 
 // Load reads the file in directory. It returns fs.ErrNotExist without one, base.CodeCorrupt for a damaged one, and
 // base.CodeUnsupportedVersion for one of a later release.
-func Load(files base.FileSystem, directory string) (Stored, error) {
-	return loadRecord(files, filepath.Join(directory, fileName))
-}
-
-// LoadDeployment returns the second copy of the deployment id in directory, or 0 if that cannot be read.
-func LoadDeployment(files base.FileSystem, directory string) uint64 {
-	stored, _ := loadRecord(files, filepath.Join(directory, deploymentFileName)) // The next Save replaces it.
-	return stored.Record.Deployment
-}
-
-func loadRecord(files base.FileSystem, path string) (stored Stored, err error) {
+func Load(files base.FileSystem, directory string) (stored Stored, err error) {
+	path := filepath.Join(directory, fileName)
 	if err := loadFile(files, path, &stored); err != nil {
 		return Stored{}, err
 	}
@@ -91,15 +80,10 @@ func loadFile(files base.FileSystem, path string, target any) error {
 
 // Save replaces the file in directory atomically and durably.
 func Save(files base.FileSystem, directory string, stored Stored) error {
-	content := struct {
+	return saveFile(files, directory, fileName, struct {
 		header
 		Stored
-	}{header{formatVersion}, stored}
-	err := saveFile(files, directory, fileName, content)
-	if id := stored.Record.Deployment; err != nil || id == 0 || id == LoadDeployment(files, directory) {
-		return err
-	}
-	return saveFile(files, directory, deploymentFileName, content)
+	}{header{formatVersion}, stored})
 }
 
 func saveFile(files base.FileSystem, directory, name string, content any) error {

@@ -31,11 +31,11 @@ const maxDeadNodes = 256
 type Formation int
 
 const (
-	// Unformed is the state of a node that knows no deployment of its service. Its record is not stored or merged.
+	// Unformed is the state of a node that knows no deployment of its service. Its record is not merged.
 	Unformed Formation = iota
-	// Forming lasts until every instance has a group. The nodes of the record create the groups unanimously.
+	// Forming lasts until every instance has a group. The nodes of the record create the groups unanimously, during "init".
 	Forming
-	// Formed means that only a restore creates a group, or a listed node whose instance is not in Record.Instances.
+	// Formed means that only a restore creates a group, or "init" for a listed instance that is not in Record.Instances.
 	Formed
 )
 
@@ -81,12 +81,12 @@ func (n Node) HasDeparted() bool { return n.State == Leaving || n.State == Dead 
 
 // Record is an immutable value: its methods never change a slice in place.
 type Record struct {
-	// Deployment is 0 until the nodes have agreed on an id.
+	// Deployment is the directory.ServiceID that "init" has drawn, or 0 until the node knows that.
 	Deployment uint64    `json:"deployment,omitempty"`
 	Formation  Formation `json:"formation"`
 	// DatabaseFormat is a format version that every node reads, or 0 until that is known for one after 5.
 	DatabaseFormat int `json:"database_format,omitempty"`
-	// IsRestored says that a restored file started the formation of a service with an instance count.
+	// IsRestored says that "init" has created the service from backups, or as the replacement of a lost one.
 	IsRestored bool `json:"is_restored,omitempty"`
 	// Instances lists, sorted, the instances of a service without an instance count whose group has existed.
 	Instances []string `json:"instances,omitempty"`

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -27,7 +26,7 @@ func (m *Mux) SetDeployment(id uint64) {
 				continue
 			}
 			if l.isMultiplexed && id != 0 && l.node != m.options.Node {
-				m.sendGreeting(l) // The peer may know another deployment of this service.
+				m.sendGreeting(l) // The peer compares the id with its lock.
 			}
 			if l.isMultiplexed && l.deployment != 0 && m.sharedLinks[linkKey{l.node, l.isInternal}] == nil {
 				m.shareLink(l)
@@ -45,26 +44,6 @@ func (m *Mux) LeaveDeployment() {
 			}
 		}
 	})
-}
-
-// SetIsolation closes the links to other services with cause, and refuses further ones until a call with nil. Those services
-// then accept another deployment of this one.
-func (m *Mux) SetIsolation(cause error) {
-	m.updateFromEndpoint(func(due *events) {
-		m.isolationCause = cause
-		for _, l := range m.listOpenLinks() {
-			if err := m.checkIsolation(l.service); l.isMultiplexed && err != nil {
-				m.closeLink(l, err, due)
-			}
-		}
-	})
-}
-
-func (m *Mux) checkIsolation(service string) error {
-	if service == m.options.Service {
-		return nil
-	}
-	return m.isolationCause
 }
 
 // SetAddress says that a node of the deployment has just answered at address.
@@ -87,38 +66,14 @@ func (m *Mux) checkDeployment(service string, id uint64) error {
 	if id == 0 {
 		return nil
 	}
-	if expected := m.findDeployment(service); expected != 0 && id != expected {
-		return base.Errorf(base.CodePermissionDenied, "%w of service %q: %016x, not %016x", ErrOtherDeployment, service, id, expected)
+	expected := m.deployment
+	if service != m.options.Service {
+		expected = m.findLockedID(service)
+	}
+	if expected != 0 && id != expected {
+		return base.Errorf(base.CodePermissionDenied, "%w of service %q: its id is %016x, not %016x", ErrOtherDeployment, service, id, expected)
 	}
 	return nil
-}
-
-// findDeployment returns the id that the nodes of service must have, or 0. That of another service comes from the oldest confirmed
-// link to a node that the directory or DNS still lists. It is not stored, so a service that is restored with a new id is accepted.
-func (m *Mux) findDeployment(service string) uint64 {
-	if service == m.options.Service {
-		return m.deployment
-	}
-	if m.options.UsesLocks {
-		return m.findLockedID(service)
-	}
-	var addresses []string
-	if settings, _ := m.options.GetDirectory().GetService(service); settings.DNS != "" {
-		addresses, _ = m.options.ListAddresses(settings) // A failed lookup keeps the last answer.
-	}
-	var oldest *link
-	for _, l := range m.openLinks {
-		if l.service != service || l.deployment == 0 || m.needsConfirmation(l) || oldest != nil && oldest.number < l.number {
-			continue
-		}
-		if _, isListed := m.options.GetDirectory().GetNode(l.dialedTarget); isListed || slices.Contains(addresses, l.dialedTarget) {
-			oldest = l
-		}
-	}
-	if oldest == nil {
-		return 0
-	}
-	return oldest.deployment
 }
 
 // isUnjoined reports whether l leads to a deployment of the service that this node has not joined.

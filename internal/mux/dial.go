@@ -42,8 +42,6 @@ func (m *Mux) dialLink(key linkKey, service string) (*link, error) {
 	switch {
 	case m.isClosed:
 		return nil, net.ErrClosed
-	case m.checkIsolation(service) != nil:
-		return nil, m.isolationCause
 	case base.IsAddress(key.target):
 		node.Address = key.target
 	case !isListed || node.Service != service:

@@ -20,9 +20,7 @@ const (
 	kindData
 	kindLocate
 	kindLocation
-	// kindInquiry asks whether the receiver knows the instances of the sender's service.
-	kindInquiry
-	kindInquiryReply
+	// b445def9 uses the next two values.
 )
 
 // offerFrame asks for a greeting. It is also a valid wire frame without messages, which a peer of wire version 2 ignores.
@@ -45,8 +43,6 @@ type controlFrame struct {
 	timeoutFactor uint64
 	// health is zero from a release that does not send it.
 	health LinkHealth
-	// digests is zero from a release that does not send it.
-	digests directoryDigests
 	// usesLocks is false from b445def9, which sends neither of the next two fields.
 	usesLocks bool
 	// expectedID is the id in the sender's lock of the receiver's service, or 0. hasExpectedID says that the sender knows that service.
@@ -62,8 +58,6 @@ type controlFrame struct {
 	target string
 	// reason explains kindClose.
 	reason string
-	// knowsService is the content of kindInquiryReply.
-	knowsService bool
 }
 
 func (f *controlFrame) codeFields(c *binenc.Coder) {
@@ -85,9 +79,9 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 			binenc.Uint(c, &f.health.BrokenLinkCount)
 			c.Bool(&f.health.IsVacated)
 		}
-		if f.digests.sender != 0 || f.usesLocks || c.IsDecoding() && len(c.Buffer()) > 0 {
-			binenc.Uint(c, &f.digests.sender)
-			binenc.Uint(c, &f.digests.receiver)
+		if f.usesLocks || c.IsDecoding() && len(c.Buffer()) > 0 { // b445def9 reads two hashes of its directory here, and ignores zeros.
+			binenc.Uint(c, new(uint64))
+			binenc.Uint(c, new(uint64))
 		}
 		if f.usesLocks = f.usesLocks || c.IsDecoding() && len(c.Buffer()) > 0; f.usesLocks {
 			c.Bool(&f.hasExpectedID)
@@ -105,8 +99,6 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 		binenc.String(c, &f.to)
 		binenc.String(c, &f.target)
 		binenc.Uint(c, &f.term)
-	case kindInquiryReply:
-		c.Bool(&f.knowsService)
 	default: // The receiver ignores a kind of a later version.
 	}
 }

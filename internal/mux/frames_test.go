@@ -15,6 +15,7 @@ func FuzzFrames(f *testing.F) {
 	for _, kind := range []frameKind{kindGreeting, kindOpen, kindAccept, kindClose, kindLocate, kindLocation} {
 		f.Add(controlFrame{
 			kind: kind, node: "a", service: "b", isMovable: true, streamID: 300, from: "c", to: "d", term: 7, target: "e", reason: "f",
+			usesLocks: true, expectedID: 9,
 		}.encode())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

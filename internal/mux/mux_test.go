@@ -59,10 +59,13 @@ func (f *fixture) newNetwork(name string) base.Network {
 }
 
 func (f *fixture) startNode(name string) *mux.Mux {
-	physical := f.newNetwork(name)
+	return f.startNodeOn(name, f.newNetwork(name), f.snapshot)
+}
+
+func (f *fixture) startNodeOn(name string, physical base.Network, snapshot *directory.Snapshot) *mux.Mux {
 	started := mux.New(mux.Options{
 		Node: name, Service: name[:1], IsPinned: name[0] != 'a', Scheduler: f.processes[name],
-		GetDirectory: func() *directory.Snapshot { return f.snapshot },
+		GetDirectory: func() *directory.Snapshot { return snapshot },
 		FindLeader:   func(instance string) (string, uint64) { return f.leaders[instance], 1 },
 	})
 	assert.NoError(f.t, started.Listen(physical, name+":1"))
@@ -90,15 +93,6 @@ func (f *fixture) exchangeFrames(dialer base.Network, dialerEvents *recorder, pe
 		f.Sleep(10 * time.Millisecond)
 		assert.Contains(f.t, dialerEvents.frames, text)
 	}
-}
-
-func TestDirectStreamAddsNoFrameForOldPeer(t *testing.T) {
-	runFixture(t, func(f *fixture) {
-		endpoint := f.startNode("b-1").NewInstanceEndpoint("b-1", 0)
-		oldEvents := f.listen(f.newNetwork("b-2"))
-		f.exchangeFrames(endpoint, f.listen(endpoint), "b-2", oldEvents, 10*time.Millisecond)
-		assert.Len(t, oldEvents.frames, 1)
-	})
 }
 
 func TestInternalDialSendsOldPeerOnlyEmptyWireFrames(t *testing.T) {

@@ -15,7 +15,7 @@ type releaseCheck struct {
 
 // checkRelease reports whether l may carry a stream of endpoint. Otherwise it starts the check, or repeats its request.
 func (m *Mux) checkRelease(l *link, endpoint *Endpoint, due *events) bool {
-	if l.usesLocks || l.isReleaseAccepted || !m.options.UsesLocks || m.options.CheckReport == nil ||
+	if l.usesLocks || l.isReleaseAccepted || m.options.CheckReport == nil ||
 		!endpoint.isInternal || endpoint.name == "/"+ReportProtocol || l.node == m.options.Node {
 		return true
 	}

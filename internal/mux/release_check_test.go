@@ -27,13 +27,13 @@ func TestReplicationWithEarlierReleaseNeedsAnAcceptedReport(t *testing.T) {
 		runFixture(t, func(f *fixture) {
 			physical := f.newNetwork("a-1")
 			current := mux.New(mux.Options{
-				Node: "a-1", Service: "a", Scheduler: f.processes["a-1"], UsesLocks: true, GetDirectory: func() *directory.Snapshot { return f.snapshot },
+				Node: "a-1", Service: "a", Scheduler: f.processes["a-1"], GetDirectory: func() *directory.Snapshot { return f.snapshot },
 				CheckReport: func(frame []byte) (bool, error) {
 					return string(frame) != "no report", map[string]error{"refused": errRefused}[string(frame)]
 				},
 			})
 			assert.NoError(t, current.Listen(physical, "a-1:1"))
-			earlier := f.startNode("a-2")
+			earlier := f.startNodeOn("a-2", releasedNetwork{f.newNetwork("a-2")}, f.snapshot)
 			assert.NoError(t, earlier.NewNodeEndpoint(mux.ReportProtocol, true).Listen("", &reportSender{report: report}))
 			currentEndpoint, earlierEndpoint := current.NewNodeEndpoint("replication", true), earlier.NewNodeEndpoint("replication", true)
 			currentEvents, earlierEvents := f.listen(currentEndpoint), f.listen(earlierEndpoint)

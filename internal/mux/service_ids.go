@@ -19,11 +19,6 @@ import (
 // probedNodeCount is the number of nodes of each other service that ProbeServices dials.
 const probedNodeCount = 3
 
-// Configure sets Options.UsesLocks and Options.AcceptsUnlockedServices before Listen.
-func (m *Mux) Configure(usesLocks, acceptsUnlockedServices bool) {
-	m.options.UsesLocks, m.options.AcceptsUnlockedServices = usesLocks, acceptsUnlockedServices
-}
-
 // findLockedID returns the id that the nodes of another service must have, or 0.
 func (m *Mux) findLockedID(service string) uint64 {
 	if m.options.IsDevelopment {
@@ -37,8 +32,7 @@ func (m *Mux) findLockedID(service string) uint64 {
 
 // checkLock returns an error if the service of l needs a lock that this node lacks.
 func (m *Mux) checkLock(l *link) error {
-	if !m.options.UsesLocks || l.service == m.options.Service || l.deployment == 0 || !l.usesLocks || m.options.AcceptsUnlockedServices ||
-		m.findLockedID(l.service) != 0 {
+	if l.service == m.options.Service || l.deployment == 0 || !l.usesLocks || m.options.AcceptsUnlockedServices || m.findLockedID(l.service) != 0 {
 		return nil
 	}
 	return fmt.Errorf(`node %q has no lock of service %q; distribute the file that "callkernel init %[2]s" writes`, m.options.Node, l.service)

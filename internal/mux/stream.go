@@ -118,7 +118,7 @@ func (m *Mux) detach(s *stream, due *events) {
 
 // isDialedForDirectStream reports whether l has no use after ended. Two pinned nodes dial a new link for each direct stream.
 func (m *Mux) isDialedForDirectStream(l *link, ended *stream) bool {
-	return ended.id == directStreamID && (!l.isMultiplexed || m.options.UsesLocks && m.options.IsPinned && m.pinnedNodes[l.node] && len(l.streams) == 0)
+	return ended.id == directStreamID && (!l.isMultiplexed || m.options.IsPinned && m.pinnedNodes[l.node] && len(l.streams) == 0)
 }
 
 func (s *stream) stopAlarm() {
@@ -128,9 +128,6 @@ func (s *stream) stopAlarm() {
 }
 
 func (m *Mux) openStream(s *stream, due *events) {
-	if s.endpoint.isInstance && s.id != directStreamID { // A direct stream is open before its peer has accepted it.
-		m.knownServices[s.link.service] = true
-	}
 	if s.isOpen = true; s.isOutbound && s.endpoint.name == queryEndpointName {
 		m.queryStreams[s.peer] = s
 	}
@@ -211,7 +208,7 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 		m.closeStream(s, err, due)
 		return
 	}
-	if !m.confirmDeployment(s.link, due) || !m.checkRelease(s.link, s.endpoint, due) {
+	if !m.checkRelease(s.link, s.endpoint, due) {
 		return
 	}
 	if s.id == directStreamID {
@@ -226,9 +223,6 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 }
 
 func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
-	if !m.confirmDeployment(l, due) { // The peer shares the links that this node has dialed. It repeats its request.
-		return
-	}
 	addressed := m.endpoints[frame.to]
 	endpoint := addressed
 	if frame.from == queryEndpointName && addressed != nil && addressed.isInstance {

@@ -18,7 +18,7 @@ func (n *Node) ConfirmInstance(ctx context.Context, instance string) error {
 		case known != nil && known.engine == nil && known.wasFenced():
 			refusal = known.problem
 		case known != nil && known.engine != nil && known.engine.IsUnconfirmed():
-			known.engine.DeclareFirstStart()
+			known.engine.DeclareCurrent()
 		}
 		return refusal != nil || n.findConfirmedInstances()[instance]
 	})
@@ -26,4 +26,19 @@ func (n *Node) ConfirmInstance(ctx context.Context, instance string) error {
 		return fmt.Errorf("confirm instance %s: %w%s", instance, err, n.describeProblem())
 	}
 	return refusal
+}
+
+// findConfirmedInstances returns the instances that some node has just run on a confirmed database.
+func (n *Node) findConfirmedInstances() map[string]bool {
+	isConfirmed := map[string]bool{}
+	for _, running := range n.listRunningInstances() {
+		isVerified := running.isReady() || n.isPinned() && n.pinned.current.Load() == running.engine
+		isConfirmed[running.name] = isVerified && !running.engine.IsUnconfirmed()
+	}
+	for _, m := range n.members.listMembers(responseTimeout) {
+		for _, run := range m.report.Running {
+			isConfirmed[run.Instance] = isConfirmed[run.Instance] || run.IsReady && !run.IsUnconfirmed
+		}
+	}
+	return isConfirmed
 }

@@ -9,6 +9,19 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
+// formationState is what the node remembers in order to create groups. Node.mutex guards it.
+type formationState struct {
+	// restored lists the instances that had a database file but no group at the start, until some node has their group.
+	restored []string
+	files    restoredFiles
+	// backups lists the instances whose file was a backup at the start, until a group uses that.
+	backups []string
+	// ownCreation is how the group of the node's name is created, if it is.
+	ownCreation replication.Creation
+	// requested holds the instances whose creation replication has been asked for.
+	requested map[string]bool
+}
+
 // listMissingInstances returns the instances of which neither this node nor one that responds has a replica with all its voters.
 func (n *Node) listMissingInstances() []string {
 	isHeld := map[string]bool{}
@@ -47,7 +60,7 @@ func (n *Node) createGroups() {
 		requested[name] = true
 		switch {
 		case state.requested[name]:
-		case n.usesLocks && creation == replication.CreateEmpty && n.isNewInstance(name) && (!n.record.IsRestored || n.getPublishedLock() != nil):
+		case creation == replication.CreateEmpty && n.isNewInstance(name) && (!n.record.IsRestored || n.getPublishedLock() != nil):
 			n.noteCreation()
 			n.replicas.CreateFirstGroup(name)
 		default:
@@ -80,7 +93,7 @@ func (n *Node) listCreatableInstances(missing []string) []string {
 		}
 	}
 	return slices.DeleteFunc(missing, func(name string) bool {
-		if n.usesLocks && !n.isNewInstance(name) && !n.mayRestoreInstance(name) {
+		if !n.isNewInstance(name) && !n.mayRestoreInstance(name) {
 			return true
 		}
 		if slices.Contains(n.formation.restored, name) {
@@ -90,14 +103,10 @@ func (n *Node) listCreatableInstances(missing []string) []string {
 	})
 }
 
-// mayCreateOwnGroup is false for an instance that has existed, unless a file restores it. Peers fence the successor of a
-// single copy, which is recovered like any other.
+// mayCreateOwnGroup is false for an instance that has existed, unless a file restores it.
 func (n *Node) mayCreateOwnGroup() bool {
 	self := n.options.Self.Name
-	if n.usesLocks {
-		return n.formation.ownCreation != 0 && n.isFormed() && (n.isNewInstance(self) || n.mayRestoreInstance(self))
-	}
-	return n.formation.ownCreation != 0 && (!n.record.HasInstance(self) || slices.Contains(n.formation.restored, self) || n.getReplicaCount() == 1)
+	return n.formation.ownCreation != 0 && n.isFormed() && (n.isNewInstance(self) || n.mayRestoreInstance(self))
 }
 
 // listAwaitedNodes returns the nodes whose records this node still needs before it creates the group of its name. A restore

@@ -45,13 +45,18 @@ func (n *Node) findCommonFormat() int {
 // Without its lock the service runs nothing, so the earlier release must still be able to return.
 func (n *Node) raiseDatabaseFormat() {
 	// The CLI that recovers a database can be of a later release than its service.
-	if n.isRecovering || n.record.Deployment == 0 || !n.isRecordChooser() || n.usesLocks && n.checkDiskID() != nil {
+	if n.options.isRecovery || !n.isGateOpener() || n.checkDiskID() != nil {
 		return
 	}
 	isUnheard := func(m *member) bool { return m == nil }
 	if format := n.findCommonFormat(); !n.hasFormat(format) && n.members.hasHeardAllNodes() && !n.hasLiveNode(isUnheard) && !n.needsDeadNodes() {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: format}))
 	}
+}
+
+// isGateOpener reports whether the record lacks this release's database format, and this node has to raise it.
+func (n *Node) isGateOpener() bool {
+	return n.record.Deployment != 0 && !n.hasFormat(record.FormatVersion) && n.findFirstLiveNode() == n.options.Self.Name
 }
 
 // findFirstLiveNode returns the first node of the record that is not dead, which opens the gate, or "".

@@ -105,7 +105,7 @@ func (n *Node) updateOwnEntry() {
 		own.Zone = n.options.Self.Zone
 		setAddresses(&own, n.members.listAddresses(own.Name, n.processID), n.options.Host)
 	}
-	if !n.isRecovering { // Recover does not know the node's program.
+	if !n.options.isRecovery { // Recover does not know the node's program.
 		own.IsPinned = n.isPinned()
 	}
 	own.State = n.chooseOwnState(own)

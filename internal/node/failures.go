@@ -109,3 +109,5 @@ func (n *Node) startBackoff(failed *instance, cause error) {
 		n.replicas.SetCanRun(failed.name, false)
 	}
 }
+
+func (f *failures) wasFenced() bool { return base.GetCode(f.problem) == base.CodeFenced }

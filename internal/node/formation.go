@@ -2,146 +2,283 @@ package node
 
 import (
 	"cmp"
-	"context"
-	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/membership"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
-	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
-// A service with an instance count forms once, in these steps:
+// A service is created once, while a node waits in InitService:
 //
-//  1. Once every node has heard from all in its directory or DNS answer that they know no deployment, the first starts a record. Two
-//     DNS answers could each look complete, so there it also takes a request of InitService. The node first asks the other
-//     services, since they may know instances whose nodes are all down. Each of them must answer, unless InitService is
-//     forced. Only a restore overrides one that knows the service.
-//  2. Each of these founders adds itself, and saves the record. Once all report the same one, the first draws the deployment id.
-//  3. While all report the same record, the node that is to run an instance creates its group.
-//  4. The first node that sees every group with all its voters marks the record as formed.
+//  1. That node puts an initRequest into its report. Every node reports the first requester by name as its initializer.
+//  2. Once all nodes of the directory or DNS have named it, and none knows an id, it draws the id and starts the record. The others join.
+//  3. While the request lasts, nodes create the groups that no lock has (creation.go). With an instance count, the record is Forming
+//     until all groups have all their voters. Without one, each node creates the group of its name, which the record then lists.
+//  4. InitService returns the lock. No instance runs before a node has that, so a formation without a lock is empty and can be discarded.
 //
-// An interrupted formation thus continues only with the founders, and a finished one is on every node's disk. Without a count,
-// each node creates the group of its own name, and the record lists the groups that have existed.
+// In development mode, every node has a permanent request, and the id is fixed.
 
-// formationState is what the node remembers in order to create groups. Node.mutex guards it.
-type formationState struct {
-	// restored lists the instances that had a database file but no group at the start, until some node has their group.
-	restored []string
-	files    restoredFiles
-	// backups lists the instances whose file was a backup at the start, until a group uses that.
-	backups []string
-	// ownCreation is how the group of the node's name is created, if it is.
-	ownCreation replication.Creation
-	// requested holds the instances whose creation replication has been asked for.
-	requested map[string]bool
-	// earliestDrawTime delays the id of a formed service after a death, since that node may have one.
-	earliestDrawTime time.Duration
-	// formerDeployment is the id that the node's disk has had, or 0. It outlasts the loss of the record.
-	formerDeployment uint64
-	// onceListed holds the nodes that any directory of this process has listed while it knew no deployment.
-	onceListed map[string]bool
-	// surveyStartTime is when the latest survey of the other services began, or 0. witness is one of their nodes that knows this service.
-	surveyStartTime time.Duration
-	witness         string
-	// silentServices are those of which no node has answered the latest finished survey.
-	silentServices []string
-	// hasReadChannels says that the node has opened an instance, and so knows which services that has met.
-	hasReadChannels bool
-	// canDenyService is read by the multiplexer, which cannot take Node.mutex.
-	canDenyService atomic.Bool
-	// forcedInitCount counts the calls of InitService with isForced that wait.
-	forcedInitCount int
+// initRequest is the part of a call of InitService that the other nodes see.
+type initRequest struct {
+	// DiscardedID is an id whose nodes forget it unless they may hold a commit, or 0.
+	DiscardedID directory.ServiceID `json:"discarded_id,omitempty"`
+	// IsApproved says that no reachable peer stores another id of the service.
+	IsApproved bool `json:"is_approved,omitempty"`
+	// Instances lists, sorted, the instances to create in a service without an instance count.
+	Instances []string `json:"instances,omitempty"`
 }
 
-// surveyTimeout is how long a survey waits for nodes that neither answer nor refuse a connection. It is repeated unless some node of
-// each service has answered.
-const surveyTimeout = 2 * time.Second
+// initReport is the part of a report that concerns InitService.
+type initReport struct {
+	// UsesLocks is false from b445def9.
+	UsesLocks bool         `json:"uses_locks,omitempty"`
+	Init      *initRequest `json:"init,omitempty"`
+	// Initializer is the node whose request the sender follows.
+	Initializer string `json:"initializer,omitempty"`
+	// LockID is the id in the sender's lock.
+	LockID directory.ServiceID `json:"lock_id,omitempty"`
+	// HasBackup says that the sender has a backup that no group uses yet.
+	HasBackup bool `json:"has_backup,omitempty"`
+}
 
-// recordKnownServices lets the node answer the survey of a service that the instance of opened has met. It delays no failover.
-func (n *Node) recordKnownServices(ctx context.Context, opened *engine.Engine) {
-	snapshot := n.options.GetDirectory()
-	if n.usesLocks || !slices.ContainsFunc(snapshot.ListServices(), func(s directory.Service) bool { return s.Instances > 0 && s.Name != n.options.Self.Service }) {
-		n.noteChannelsRead()
+// initState is the node's part in the creation of its service. Node.mutex guards it.
+type initState struct {
+	// calls are those of InitService that wait. The node publishes the request of the first.
+	calls []*initCall
+	// successorCallCount counts the calls of CreateSuccessor that wait.
+	successorCallCount int
+	// initializer and request are the request in effect, or zero.
+	initializer string
+	request     initRequest
+	// The node neither joins nor adopts discardedID until discardExpiry.
+	discardedID   directory.ServiceID
+	discardExpiry time.Duration
+	// isDiscarding says that the groups or the record of a discarded id are still on the disk.
+	isDiscarding bool
+}
+
+// getOwnRequest returns nil unless the node asks the others to create the service.
+func (n *Node) getOwnRequest() *initRequest {
+	switch {
+	case n.options.IsDevelopment && n.record.Formation == membership.Unformed:
+		return &initRequest{IsApproved: true}
+	case len(n.init.calls) > 0:
+		return n.init.calls[0].request
+	}
+	return nil
+}
+
+func (n *Node) buildInitReport() initReport {
+	own := initReport{UsesLocks: true, Init: n.getOwnRequest(), HasBackup: len(n.formation.backups) > 0}
+	if !n.init.isDiscarding {
+		own.Initializer = n.init.initializer
+	}
+	if lock := n.getLock(); lock != nil {
+		own.LockID = lock.ID
+	}
+	return own
+}
+
+// followInitRequest selects the request in effect. It trusts members and the nodes that this one has dialed, since a stale DNS
+// answer can lead a node of any other deployment here.
+func (n *Node) followInitRequest() {
+	state := &n.init
+	state.initializer, state.request = "", initRequest{}
+	if own := n.getOwnRequest(); own != nil {
+		state.initializer, state.request = n.options.Self.Name, *own
+	}
+	for _, conn := range n.members.conns {
+		r := &conn.report
+		isCurrent := r.Init != nil && r.Layout == n.layout && r.ProcessID != n.processID && n.getTime()-conn.lastHeard <= responseTimeout
+		if isCurrent && (conn.IsOutbound() || conn.node != "") && (state.initializer == "" || r.Node < state.initializer) {
+			state.initializer, state.request = r.Node, *r.Init
+		}
+	}
+	if state.request.DiscardedID != 0 {
+		state.discardedID, state.discardExpiry = state.request.DiscardedID, n.getTime()+responseTimeout
+	}
+}
+
+func (n *Node) isDiscarded(id directory.ServiceID) bool {
+	return id == n.init.discardedID && n.getTime() < n.init.discardExpiry
+}
+
+// getBindingLock returns the node's lock, or nil if it has none or a request replaces its id.
+func (n *Node) getBindingLock() *directory.Lock {
+	if lock := n.getLock(); lock != nil && !n.isDiscarded(lock.ID) {
+		return lock
+	}
+	return nil
+}
+
+// mayJoin reports whether a node without an id may merge a record that has id, which may be 0.
+func (n *Node) mayJoin(id directory.ServiceID) bool {
+	lock := n.getBindingLock()
+	switch {
+	case n.init.isDiscarding || id != 0 && n.isDiscarded(id):
+		return false
+	case lock != nil:
+		return id == 0 || id == lock.ID
+	}
+	return id != directory.DevelopmentID || n.options.isRecovery
+}
+
+// advanceFormation gives the record an id, and records which groups exist.
+func (n *Node) advanceFormation() {
+	if n.mustDiscardRecord() {
+		n.discardRecord()
+	}
+	if n.init.isDiscarding = n.init.isDiscarding && (n.holdsData() || n.record.savedDigest != n.record.digest); n.init.isDiscarding {
 		return
 	}
-	n.scheduler.Go(func() {
-		var names []string
-		if opened.Read(ctx, func(machine *protocol.Machine) { names = machine.ListKnownPeers() }) != nil {
-			return // The next engine repeats it.
+	if n.record.Deployment == 0 {
+		n.adoptLock()
+	}
+	if n.mayDrawID() && n.init.request.IsApproved {
+		n.drawID()
+	}
+	switch {
+	case n.record.Formation == membership.Forming:
+		if n.noteCreation(); n.getPublishedLock() != nil || len(n.listMissingInstances()) == 0 {
+			n.raiseFormation(membership.Formed)
 		}
-		for _, name := range names {
-			peer, _ := snapshot.GetInstance(name)
-			n.mux.AddKnownService(peer.Service)
-		}
-		n.noteChannelsRead()
-	})
+	case n.record.Formation == membership.Formed && n.getService().Instances == 0:
+		n.recordOwnInstances()
+	}
 }
 
-func (n *Node) noteChannelsRead() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.formation.hasReadChannels = true
-	n.updateSurveyAnswer()
-}
-
-// updateSurveyAnswer lets the node speak for its service once it has opened an instance, or while all nodes agree that none exists.
-func (n *Node) updateSurveyAnswer() {
-	n.formation.canDenyService.Store(n.formation.hasReadChannels || n.hasRecord() && n.record.Formation == membership.Unformed && !n.awaitsNodes())
-}
-
-// isNewToOtherServices continues the survey, and reports whether every other service has answered that it does not know this one.
-func (n *Node) isNewToOtherServices() bool {
-	state, now := &n.formation, n.getTime()
-	state.surveyStartTime = cmp.Or(state.surveyStartTime, now)
-	witness, isComplete := n.mux.SurveyOtherServices()
-	state.witness = cmp.Or(state.witness, witness)
-	if !isComplete && now-state.surveyStartTime < surveyTimeout {
+// mustDiscardRecord reports whether the node has an id that it must give up, and can without losing a commit.
+func (n *Node) mustDiscardRecord() bool {
+	id, lock := n.getDiskID(), n.getBindingLock()
+	if id == 0 || n.options.isRecovery || len(n.listRunningInstances()) > 0 {
 		return false
 	}
-	if state.silentServices = n.mux.ListSilentServices(); len(state.silentServices) > 0 && now-state.surveyStartTime >= redialInterval {
-		state.surveyStartTime = now
-		n.mux.RepeatSurvey()
+	if !n.holdsData() {
+		return n.isDiscarded(id) || lock != nil && lock.ID != id
 	}
-	return state.witness == "" && (len(state.silentServices) == 0 || n.isInitForced())
+	return n.isDiscarded(id) && n.record.Formation == membership.Forming && !n.record.IsRestored && n.getPublishedLock() == nil
 }
 
-func (n *Node) endSurvey() {
-	if n.formation.surveyStartTime != 0 {
-		n.formation.surveyStartTime, n.formation.silentServices = 0, nil
-		n.mux.EndSurvey()
+func (n *Node) discardRecord() {
+	n.logger.Warn("the node forgets the id of its service, under which it holds no commit", "id", n.getDiskID())
+	n.init.isDiscarding = true
+	n.setRecord(membership.Record{})
+	n.mux.LeaveDeployment()
+	if n.holdsData() {
+		n.replicas.DiscardGroups()
+		n.formation.restored = nil
+	}
+	n.record.base, n.entries, n.targets = membership.Record{}, entryState{}, targetCache{}
+	for _, conn := range n.members.conns {
+		conn.record, conn.isMerged = nil, false
 	}
 }
 
-// findSilentServices returns the other services whose silence keeps this one from forming.
-func (n *Node) findSilentServices() []string {
-	for _, m := range n.members.listMembers(responseTimeout) {
-		if len(m.report.SilentServices) > 0 {
-			return m.report.SilentServices
-		}
+// adoptLock gives a record without an id that of the lock. An empty node of a service with an instance count waits to join the other
+// nodes instead: if it had the id, a stale DNS record could make it a member of a service whose lock was copied to its own deployment.
+func (n *Node) adoptLock() {
+	lock := n.getBindingLock()
+	isExisting := n.holdsData() || n.options.isRecovery || n.formation.ownCreation == replication.AdoptDatabase ||
+		lock != nil && (n.getService().Instances == 0 || len(n.formation.restored) > 0 || n.init.successorCallCount > 0)
+	if n.record.Formation == membership.Unformed && isExisting {
+		n.adoptFormedService()
 	}
-	return n.formation.silentServices
+	if n.record.Formation != membership.Unformed && lock != nil {
+		n.setRecord(n.record.Merge(membership.Record{Deployment: uint64(lock.ID)}))
+	}
 }
 
-// findWitness returns a node of another service because of which this one does not form, or "".
-func (n *Node) findWitness() string {
-	witness := n.formation.witness
-	for _, m := range n.members.listMembers(responseTimeout) {
-		witness = cmp.Or(witness, m.report.Witness)
+// mayDrawID reports whether all nodes follow this node's request, and none has an id.
+func (n *Node) mayDrawID() bool {
+	self := n.options.Self.Name
+	if n.record.Deployment != 0 || n.init.initializer != self || n.init.isDiscarding || !n.members.hasHeardAllNodes() ||
+		n.getBindingLock() != nil && !n.options.IsDevelopment {
+		return false
 	}
-	return witness
+	others := n.members.listMembers(responseTimeout)
+	hasEnoughNodes := n.record.Formation != membership.Unformed || len(others)+1 >= n.getService().Replicas
+	return hasEnoughNodes && !slices.ContainsFunc(others, func(m *member) bool { return m.report.UsesLocks && m.report.Initializer != self })
+}
+
+func (n *Node) drawID() {
+	drawn := membership.Record{Deployment: uint64(directory.DevelopmentID), Formation: membership.Forming}
+	if !n.options.IsDevelopment {
+		drawn.Deployment = cmp.Or(n.options.Environment.ServiceID, uint64(directory.NewServiceID(n.random.Uint64())))
+		// The instances without a backup have then lost their databases.
+		drawn.IsRestored = n.init.calls[0].options.ReplacedID != 0 || len(n.formation.backups) > 0 ||
+			slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return m.report.HasBackup })
+	}
+	if n.record.Formation == membership.Unformed {
+		drawn.DatabaseFormat = n.findCommonFormat()
+	}
+	if n.getService().Instances == 0 {
+		drawn.Formation = membership.Formed
+	}
+	n.addNodes(n.options.GetDirectory().ListNodes(n.options.Self.Service))
+	n.setRecord(n.record.Merge(drawn))
+	n.logger.Info("the service is being created", "id", n.getDiskID())
+}
+
+// isNewInstance reports whether the request in effect creates instance.
+func (n *Node) isNewInstance(instance string) bool {
+	request, isCounted := n.init.request, n.getService().Instances > 0
+	switch lock := n.getBindingLock(); {
+	case n.record.Deployment == 0:
+		return false
+	case n.record.AwaitsSuccessor(instance):
+		return true
+	case n.options.IsDevelopment && !isCounted:
+		return !n.record.HasInstance(instance) || n.getReplicaCount() == 1
+	case n.options.IsDevelopment:
+		return n.record.Formation == membership.Forming
+	case !request.IsApproved || lock != nil && (lock.ID != n.getDiskID() || lock.HasInstance(instance) || lock.IsRemoved(instance)):
+		return false
+	case isCounted:
+		return n.record.Formation == membership.Forming
+	}
+	return slices.Contains(request.Instances, instance) && !n.record.HasInstance(instance)
+}
+
+// mayRestoreInstance reports whether a database file on this node may create the group of instance. Without a lock, only a file
+// that has run as a single copy does, and Recover. Any other may be the first database of a new service, and waits for InitService.
+func (n *Node) mayRestoreInstance(instance string) bool {
+	if !slices.Contains(n.formation.restored, instance) {
+		return false
+	}
+	if n.getLock() == nil {
+		return n.options.isRecovery || n.formation.ownCreation == replication.AdoptDatabase
+	}
+	return n.checkLock(instance) == nil
+}
+
+// hasExisted reports whether the listed instance has had a group.
+func (n *Node) hasExisted(instance string) bool {
+	lock := n.getPublishedLock()
+	return n.record.HasInstance(instance) || lock != nil && lock.HasInstance(instance) && n.formation.ownCreation == replication.CreateEmpty
+}
+
+// awaitsFirstLock reports whether the node is new, and lacks only "init" or its result.
+func (n *Node) awaitsFirstLock() bool {
+	if n.getLock() != nil {
+		return false
+	}
+	if n.locks.stored.AwaitsFirstLock || n.holdsData() {
+		return n.locks.stored.AwaitsFirstLock
+	}
+	knowsService := func(conn *reportConn) bool {
+		r := &conn.report
+		return r.Node != "" && (r.LockID != 0 || !r.UsesLocks || r.Formation != membership.Unformed && n.init.initializer == "")
+	}
+	return (n.members.hasHeardAllNodes() || n.getTime()-n.startTime >= responseTimeout) && !slices.ContainsFunc(n.members.conns, knowsService)
 }
 
 func (n *Node) raiseFormation(formation membership.Formation) {
 	n.setRecord(n.record.Merge(membership.Record{Formation: formation}))
 }
 
-// adoptFormedService starts the record of a service whose groups predate it.
+// adoptFormedService starts the record of a service that exists.
 func (n *Node) adoptFormedService() {
 	nodes := n.options.GetDirectory().ListNodes(n.options.Self.Service)
 	for _, status := range n.statuses {
@@ -155,126 +292,11 @@ func (n *Node) adoptFormedService() {
 	n.raiseFormation(membership.Formed)
 }
 
-// advanceFormation records what exists, and draws the deployment id.
-func (n *Node) advanceFormation() {
-	service := n.getService()
-	if n.record.Formation != membership.Unformed {
-		n.formation.witness = ""
-		n.endSurvey()
-	}
-	switch n.record.Formation {
-	case membership.Unformed:
-		n.startRecord(service)
-	case membership.Forming:
-		if len(n.listMissingInstances()) == 0 {
-			n.raiseFormation(membership.Formed)
-		}
-	case membership.Formed:
-		if service.Instances == 0 {
-			n.recordSiblingsOfBackup()
-			n.recordOwnInstances()
-		}
-	}
-	if n.record.Deployment == 0 && n.isRecordChooser() && n.members.hasHeardAllNodes() && n.isUnanimous() {
-		// Two partitions of an upgraded service can each be unanimous, but only one of them runs a given instance.
-		names := n.options.GetDirectory().ListServiceNames(service.Name)
-		if service.Instances == 0 || n.record.Formation == membership.Forming ||
-			(*n.leaders.Load())[names[0]].node != "" && n.getTime() >= n.formation.earliestDrawTime {
-			n.setRecord(n.record.Merge(membership.Record{Deployment: n.chooseDeployment()}))
-		}
-	}
-}
-
-// chooseDeployment keeps the id of a formed service whose record was lost, since nodes behind a partition may still have it.
-func (n *Node) chooseDeployment() uint64 {
-	if n.record.Formation == membership.Formed && n.formation.formerDeployment != 0 {
-		return n.formation.formerDeployment
-	}
-	return n.random.Uint64() | 1
-}
-
-// isRecordChooser reports whether the record lacks an id or this release's database format, and this is the first of its nodes
-// that is not dead.
-func (n *Node) isRecordChooser() bool {
-	if !n.hasRecord() || n.record.Deployment != 0 && n.record.DatabaseFormat >= record.FormatVersion || n.record.Formation == membership.Unformed ||
-		n.usesLocks && n.record.Deployment == 0 {
-		return false
-	}
-	return n.findFirstLiveNode() == n.options.Self.Name
-}
-
-func (n *Node) startRecord(service directory.Service) {
-	if n.formation.onceListed == nil {
-		n.formation.onceListed = map[string]bool{}
-	}
-	for _, listed := range n.options.GetDirectory().ListNodes(service.Name) {
-		n.formation.onceListed[listed.Name] = true
-	}
-	hasGroup := slices.ContainsFunc(slices.Collect(maps.Values(n.statuses)), func(status replication.Status) bool { return status.HasData })
-	hasOlderFormedNode := slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {
-		r := &conn.report
-		return conn.IsOutbound() && r.RecordDigest == 0 && r.Layout == n.layout && !r.IsObserver && (r.IsFormed || len(r.Held) > 0)
-	})
-	others := n.members.listMembers(responseTimeout)
-	isRequested := service.DNS == "" || n.initCount > 0 || n.getTime() < n.initRequestExpiry
-	isRestore := len(n.formation.restored) > 0 || slices.ContainsFunc(others, func(m *member) bool { return len(m.report.Restored) > 0 })
-	switch {
-	case service.Instances == 0 || hasGroup || hasOlderFormedNode:
-		n.adoptFormedService()
-	case !isRequested || !n.canStartFormation() || len(others) > 0 && others[0].report.Node < n.options.Self.Name:
-	case isRestore || n.isNewToOtherServices():
-		n.addNodes(n.options.GetDirectory().ListNodes(service.Name))
-		n.setRecord(n.record.Merge(membership.Record{Formation: membership.Forming, IsRestored: isRestore}))
-	default:
-		return
-	}
-	n.endSurvey()
-}
-
-// awaitsInit reports whether only a request of InitService or the answer of another service is missing for the service to form.
-func (n *Node) awaitsInit() bool {
-	if n.usesLocks {
-		return n.awaitsFirstLock()
-	}
-	return n.record.Formation == membership.Unformed && (n.getService().DNS != "" || len(n.findSilentServices()) > 0) &&
-		n.canStartFormation() && n.findWitness() == ""
-}
-
-func (n *Node) canStartFormation() bool {
-	others := n.members.listMembers(responseTimeout)
-	return len(others)+1 >= n.getReplicaCount() && !n.awaitsNodes() && !slices.ContainsFunc(others, func(m *member) bool { return m.report.AwaitsNodes })
-}
-
-func (n *Node) awaitsNodes() bool {
-	return !n.members.hasHeardAllNodes() || len(n.listUnheardRemovedNodes()) > 0
-}
-
-// listUnheardRemovedNodes returns the silent nodes that have left the directory before this one joined a deployment. They may
-// be the service, which new nodes were meant to take over.
-func (n *Node) listUnheardRemovedNodes() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.formation.onceListed)), func(name string) bool {
-		_, isListed := n.options.GetDirectory().GetNode(name)
-		return isListed || n.members.isHeard(name)
-	})
-}
-
-// recordSiblingsOfBackup keeps the listed instances from starting empty beside a restored one, if no other service can object to that.
-// A backup shows that the service has run, although the record that said so is lost.
-func (n *Node) recordSiblingsOfBackup() {
-	self, snapshot := n.options.Self, n.options.GetDirectory()
-	if !slices.Contains(n.formation.backups, self.Name) || n.record.HasInstance(self.Name) {
-		return
-	}
-	if names := snapshot.ListServiceNames(self.Service); len(names) == len(snapshot.ListNames()) {
-		n.setRecord(n.record.Merge(membership.Record{Instances: names}))
-	}
-}
-
 // recordOwnInstances adds the groups that this node holds to Record.Instances.
 func (n *Node) recordOwnInstances() {
 	var added membership.Record
 	for name, status := range n.statuses {
-		if status.HasData && !status.IsForming && (status.HasQuorum || !n.usesLocks) && !n.record.HasInstance(name) {
+		if status.HasData && !status.IsForming && status.HasQuorum && !n.record.HasInstance(name) {
 			added.Instances = append(added.Instances, name)
 		}
 	}

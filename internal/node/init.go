@@ -40,9 +40,6 @@ type initCall struct {
 // InitService creates the instances of the directory that have never existed, and returns the service's lock. In development mode,
 // it waits for the service and returns nil.
 func (n *Node) InitService(ctx context.Context, options InitOptions) (lock *directory.Lock, _ error) {
-	if !n.usesLocks {
-		return n.initWithoutLocks(ctx, options)
-	}
 	if options.Lock != nil && options.Lock.Service != n.options.Self.Service {
 		return nil, base.Errorf(base.CodeInvalidArgument, "node %s belongs to service %s, not to %s", n.options.Self.Name, n.options.Self.Service,
 			options.Lock.Service)
@@ -122,7 +119,8 @@ func (n *Node) findExistingLock(options InitOptions) (lock *directory.Lock, repl
 	}
 	if options.Lock != nil {
 		if lock, err = lock.Merge(options.Lock); err != nil {
-			return nil, nil, base.Errorf(base.CodeWrongDatabase, "the lock file of service %s contradicts the lock of node %s: %w", service, n.options.Self.Name, err)
+			return nil, nil, base.Errorf(base.CodeWrongDatabase, "the lock file of service %s contradicts the lock of node %s: %w",
+				service, n.options.Self.Name, err)
 		}
 	}
 	if options.ReplacedID != 0 {
@@ -198,7 +196,8 @@ func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs 
 	}
 	isApproved = isComplete || n.getTime()-call.startTime >= probeTimeout
 	if isApproved && lock != nil && !slices.Contains(slices.Collect(maps.Values(ids)), replacedID) {
-		return false, base.Errorf(base.CodeInvalidArgument, "the lock of service %s has id %s, and no node that responds stores the id %s that is to be replaced",
+		return false, base.Errorf(base.CodeInvalidArgument,
+			"the lock of service %s has id %s, and no node that responds stores the id %s that is to be replaced",
 			service, lock.ID, replacedID)
 	}
 	return isApproved, nil

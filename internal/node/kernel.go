@@ -110,7 +110,7 @@ func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) 
 	}
 }
 
-// runConfirmed is run for an operation whose result reaches a client. It waits while the database may stand in for another one.
+// runConfirmed is run for an operation whose result reaches a client. It waits while the database may have been rolled back.
 // Options.Setup does not wait, because no client has its kernel yet, and it runs again on that other database.
 func (k *Kernel) runConfirmed(ctx context.Context, operation func(*engine.Engine) error) error {
 	return k.run(ctx, func(current *engine.Engine) error {

@@ -93,15 +93,12 @@ func (n *Node) holdsData() bool {
 
 // checkLock returns an error unless the lock lets the node run instance.
 func (n *Node) checkLock(instance string) error {
-	if !n.usesLocks {
-		return nil
-	}
 	if err := cmp.Or(n.checkDiskID(), n.checkLayout()); err != nil {
 		return err
 	}
 	if lock := n.getLock(); lock != nil && !lock.HasInstance(instance) && !lock.IsRemoved(instance) {
-		return base.Errorf(base.CodeNotReady, `the lock of service %s lacks instance %s. To add it, run "callkernel init %[1]s", and distribute the new lock`,
-			lock.Service, instance)
+		return base.Errorf(base.CodeNotReady,
+			`the lock of service %s lacks instance %s. To add it, run "callkernel init %[1]s", and distribute the new lock`, lock.Service, instance)
 	}
 	return nil
 }
@@ -110,7 +107,7 @@ func (n *Node) checkLock(instance string) error {
 func (n *Node) checkDiskID() error {
 	lock, service, diskID := n.getLock(), n.options.Self.Service, n.getDiskID()
 	switch {
-	case lock == nil && n.isRecovering:
+	case lock == nil && n.options.isRecovery:
 		return nil
 	case lock == nil:
 		return base.Errorf(base.CodeNotReady, `the node has no lock of service %s. Run "callkernel init %[1]s", and distribute the lock file `+
@@ -122,7 +119,7 @@ func (n *Node) checkDiskID() error {
 			"Take backups of its databases if you need them, and start the node with an empty disk", diskID, service, lock.ID)
 	case diskID != 0 && diskID != lock.ID:
 		return newIDMismatchError(service, diskID, lock.ID)
-	case diskID == 0 && !n.isRecovering:
+	case diskID == 0 && !n.options.isRecovery:
 		return base.Errorf(base.CodeNotReady, "the node has not joined service %s", service)
 	}
 	return nil
@@ -142,11 +139,9 @@ func (n *Node) loadLocks() error {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return addStorageCode(err)
 	}
-	service := n.options.Self.Service
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.locks.stored = stored
-	n.usesLocks = n.usesLocks || stored.Services[service].Lock != nil
 	locks := directory.Locks{}
 	for name, accepted := range stored.Services {
 		locks[name] = directory.LockState{Lock: accepted.Lock}
@@ -164,7 +159,7 @@ func (n *Node) checkDevelopmentMode() error {
 		id = lock.ID
 	}
 	switch isDevelopmentID := id == directory.DevelopmentID; {
-	case id == 0 || isDevelopmentID == n.options.IsDevelopment || isDevelopmentID && n.isRecovering:
+	case id == 0 || isDevelopmentID == n.options.IsDevelopment || isDevelopmentID && n.options.isRecovery:
 		return nil
 	case isDevelopmentID:
 		return base.Errorf(base.CodeWrongDatabase, "%s was created with Development. Set that again, or start with an empty disk", n.getReplicaDirectory())
@@ -177,7 +172,7 @@ func (n *Node) checkDevelopmentMode() error {
 func (n *Node) acceptLocks() {
 	state := &n.locks
 	input := lockInput{state.getSource(), n.getDiskID(), n.holdsData()}
-	if !state.hasMetService.Swap(false) && input == state.input || !n.usesLocks {
+	if !state.hasMetService.Swap(false) && input == state.input {
 		return
 	}
 	state.input, state.foreignID = input, 0
@@ -281,10 +276,18 @@ func (n *Node) explainOwnLock() string {
 	if n.getService().Instances == 0 {
 		err = n.checkLock(n.options.Self.Name)
 	}
-	if coded, isCoded := errors.AsType[*base.Error](err); isCoded {
-		return "No instance starts here, because " + coded.Message + "."
+	if err == nil {
+		return ""
 	}
-	return ""
+	return "No instance starts here, because " + getMessage(err) + "."
+}
+
+// getMessage returns the text of err without its code.
+func getMessage(err error) string {
+	if coded, isCoded := errors.AsType[*base.Error](err); isCoded {
+		return coded.Message
+	}
+	return err.Error()
 }
 
 // explainLockErrors describes the first lock file that the node has not accepted, or returns "".

@@ -7,64 +7,59 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 )
 
 // explainMembership says what the service lacks according to this node's record, and what to do about it, or returns "".
 func (n *Node) explainMembership() string {
-	if !n.hasRecord() && !n.options.IsObserver {
+	if !n.hasRecord() {
 		return ""
 	}
-	if n.usesLocks {
-		return cmp.Or(n.explainCreation(), n.explainOwnLock(), n.explainForeignNodes(), n.explainOutdatedNodes(), n.explainLostInstances(),
-			n.explainNodeShortage(), n.explainLockErrors(), n.explainUnlockedServices())
-	}
-	if !n.isFormed() {
-		return n.explainFormation()
-	}
-	return cmp.Or(n.explainForeignNodes(), n.explainOutdatedNodes(), n.explainLostInstances(), n.explainNodeShortage())
+	return cmp.Or(n.explainFormation(), n.explainOwnLock(), n.explainForeignNodes(), n.explainOutdatedNodes(), n.explainLostInstances(),
+		n.explainNodeShortage(), n.explainLockErrors(), n.explainUnlockedServices())
 }
 
+// explainFormation says why the node belongs to no complete service, or returns "".
 func (n *Node) explainFormation() string {
-	service, silent := n.getService(), n.members.listSilentTargets()
-	nodeCount := len(n.members.listMembers(responseTimeout))
-	if !n.options.IsObserver {
-		nodeCount++
-	}
+	service, lock, isRequested := n.getService(), n.getBindingLock(), n.init.initializer != ""
 	isForeign := func(conn *reportConn) bool { return conn.report.Formation != membership.Unformed && conn.IsOutbound() }
-	switch {
+	switch silent, nodeCount := n.members.listSilentTargets(), len(n.members.listMembers(responseTimeout))+1; {
+	case n.isFormed():
+		return ""
 	case n.members.lookupErr != nil:
 		return fmt.Sprintf("The nodes at %s are not known: %v.", service.DNS, n.members.lookupErr)
-	case n.record.Formation == membership.Forming:
+	case n.record.Formation == membership.Forming && n.options.IsDevelopment:
 		return n.explainFounders()
+	case n.record.Formation == membership.Forming && !isRequested:
+		return fmt.Sprintf(`The creation of the instances was interrupted. Run "callkernel init %s" again.`, service.Name)
 	case len(n.listJoinableDeployments()) > 1:
-		return "The nodes of the service belong to several deployments, so this node joins none. Correct the directory or DNS."
-	case !n.options.IsObserver && slices.ContainsFunc(n.members.conns, isForeign):
-		return "The service exists. This node joins it once the other nodes find it in DNS."
-	case n.findWitness() != "":
-		return n.explainWitness(n.findWitness())
-	case len(n.findSilentServices()) > 0:
-		return fmt.Sprintf("No node has a record of service %s, and these services have yet to say whether it has run before: %s. If it has, "+
-			`start its nodes with their disks. Otherwise start those services, or run "callkernel init %[1]s --force".`,
-			service.Name, formatNames(n.findSilentServices()))
+		return "The nodes of the service have several ids, so this node joins none. Correct the directory or DNS."
+	case n.record.Formation == membership.Unformed && slices.ContainsFunc(n.members.conns, isForeign):
+		return cmp.Or(n.explainRefusedID(), "The service exists. This node joins it once the other nodes find it in DNS.")
+	case lock != nil && !n.options.IsDevelopment:
+		return fmt.Sprintf("No node that responds has a disk of service %s with id %s. Start its nodes with their disks. If all are lost, "+
+			`restore the backups, or run "callkernel init %[1]s --replace %[2]s" to continue without rows.`, service.Name, lock.ID)
+	case !isRequested:
+		return fmt.Sprintf(`No node that responds knows service %s. If it is new, run "callkernel init %[1]s". Otherwise start its nodes `+
+			"with their disks and its lock.", service.Name)
 	case len(silent) > 0:
-		return fmt.Sprintf("Not all instances exist yet, and not all nodes answer with the same settings: %s.", formatNames(silent))
-	case len(n.listUnheardRemovedNodes()) > 0:
-		return fmt.Sprintf("These nodes left the directory before this one had joined them: %s. List them again until it has. "+
-			"If they have never run, restart this node.", formatNames(n.listUnheardRemovedNodes()))
-	case slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return m.report.AwaitsNodes }):
-		return "Not all instances exist yet, because other nodes wait for further ones. Their problems name those."
+		return fmt.Sprintf("The instances are created once these nodes answer with the same settings: %s.", formatNames(silent))
 	case nodeCount < service.Replicas:
 		return fmt.Sprintf("The service needs %d nodes to start, but has %d.", service.Replicas, nodeCount)
-	case service.DNS != "" && !n.options.IsObserver:
-		return `No node in DNS knows the service. If it has run before, start its nodes with their disks. For a new service, run "callkernel init" once.`
 	}
 	return "The instances are being created."
 }
 
-func (n *Node) explainWitness(witness string) string {
-	return fmt.Sprintf("Service %s has run before, as node %s knows, so its instances are not created again. Start its nodes with their disks. "+
-		"If all are lost, restore a backup of each instance, or an empty file in its place.", n.options.Self.Service, witness)
+// explainRefusedID describes a dialed node whose id keeps this one from joining it, or returns "".
+func (n *Node) explainRefusedID() string {
+	for _, conn := range n.members.conns {
+		if id := directory.ServiceID(conn.report.Deployment); conn.IsOutbound() && id != 0 && !n.isDiscarded(id) && !n.mayJoin(id) {
+			return fmt.Sprintf("Node %s has id %s, which differs from this node's lock or its Development setting. Correct that, or the directory or DNS.",
+				conn.report.Node, id)
+		}
+	}
+	return ""
 }
 
 func (n *Node) explainFounders() string {
@@ -85,12 +80,7 @@ func (n *Node) explainForeignNodes() string {
 		return ""
 	}
 	foreign := formatNames(slices.Sorted(maps.Keys(n.members.foreignTargets)))
-	if n.isIsolated {
-		return fmt.Sprintf("Most instances of deployment %016x are fenced, and these nodes belong to another deployment: %s. This node "+
-			"therefore refuses all other services. If those nodes have the service's data, restart all nodes of this deployment with empty "+
-			"disks, and recover nothing. Otherwise correct the directory or DNS.", n.record.Deployment, foreign)
-	}
-	return fmt.Sprintf("These nodes belong to another deployment than %016x, and are refused: %s. Correct the directory or DNS, "+
+	return fmt.Sprintf("These nodes belong to another deployment than the one with id %016x, and are refused: %s. Correct the directory or DNS, "+
 		"or give each node a disk of this deployment or an empty one.", n.record.Deployment, foreign)
 }
 

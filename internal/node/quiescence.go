@@ -35,7 +35,8 @@ func (n *Node) updateQuiescence() {
 	wasQuiescent := n.isQuiescent
 	isUnsettled := func(running *instance) bool { return !running.isReady() || running.stalledTime > 0 }
 	n.isQuiescent = n.quiescentTick != 0 && n.getTime()-n.eventTime >= n.options.Limits.Replication.QuiescenceTimeout &&
-		!n.isLeaving && len(n.init.calls) == 0 && !n.health.hasPenalties && !n.mux.HasSuspicions() && !slices.ContainsFunc(n.listRunningInstances(), isUnsettled)
+		!n.isLeaving && len(n.init.calls) == 0 && !n.health.hasPenalties &&
+		!n.mux.HasSuspicions() && !slices.ContainsFunc(n.listRunningInstances(), isUnsettled)
 	if alarm := n.tickAlarm; wasQuiescent && !n.isQuiescent {
 		n.scheduler.Go(func() { alarm.Reset(tickInterval) }) // The simulator's alarm can take the mutex.
 	}

@@ -102,16 +102,16 @@ func (n *Node) findDegradedInstances() (degraded, unreplaced string) {
 
 func (n *Node) explainOwnReplicas() string {
 	self, hasBeenReady := n.options.Self.Name, n.health.report.HasBeenReady
-	if n.usesLocks && n.awaitsFirstLock() {
+	if n.awaitsFirstLock() {
 		return ""
 	}
-	if err := n.checkDiskID(); err != nil && n.usesLocks {
-		return err.(*base.Error).Message
+	if err := n.checkDiskID(); err != nil {
+		return getMessage(err)
 	}
 	if own := n.instances[self]; (n.isPinned() || n.replicas == nil) && (own == nil || !own.isReady()) {
 		return fmt.Sprintf("instance %s has not started", self)
 	}
-	if n.replicas == nil || n.awaitsInit() {
+	if n.replicas == nil {
 		return ""
 	}
 	if !n.isMember() {
@@ -134,7 +134,7 @@ func (n *Node) explainOwnReplicas() string {
 }
 
 func (n *Node) explainOutage(others []*member) string {
-	if n.replicas == nil || n.awaitsInit() {
+	if n.replicas == nil || n.awaitsFirstLock() {
 		return ""
 	}
 	if outdated := n.explainOutdatedNodes(); outdated != "" {

@@ -46,11 +46,8 @@ func (n *Node) hasRecord() bool { return n.replicas != nil }
 
 func (n *Node) getReplicaCount() int { return n.record.GetReplicaCount() }
 
-// isFormed reports whether the service's instances have been created. An observer knows that from reports alone.
-func (n *Node) isFormed() bool {
-	return n.record.Formation == membership.Formed ||
-		n.options.IsObserver && slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return m.report.IsFormed })
-}
+// isFormed reports whether the service's instances have been created.
+func (n *Node) isFormed() bool { return n.record.Formation == membership.Formed }
 
 // isMember reports whether the record of a formed service places replicas on this node.
 func (n *Node) isMember() bool {
@@ -67,9 +64,6 @@ func (n *Node) setRecord(next membership.Record) {
 	n.record.Record, n.record.digest, n.record.nextSendTime = next, digest, 0
 	n.record.frame = slices.Concat(recordFramePrefix, encoded, []byte("}"))
 	n.sharedRecord.Store(&next)
-	if next.Deployment == 0 && len(next.ListNodes(membership.Dead)) > len(previous.ListNodes(membership.Dead)) {
-		n.formation.earliestDrawTime = n.getTime() + deadTimeout
-	}
 	if next.Deployment != previous.Deployment {
 		n.mux.SetDeployment(next.Deployment)
 	}
@@ -111,9 +105,7 @@ func (n *Node) loadRecord() error {
 		return base.Errorf(base.CodeWrongDatabase, "%s belongs to node %q of service %q, not to node %q of service %q",
 			n.getReplicaDirectory(), stored.Node, stored.Layout, n.options.Self.Name, n.layout)
 	}
-	formerDeployment := membership.LoadDeployment(n.options.Environment.FileSystem, n.getReplicaDirectory())
 	n.update(func() {
-		n.formation.formerDeployment = formerDeployment
 		n.setRecord(stored.Record)
 		n.record.savedDigest, n.record.base, n.record.baseDigest = n.record.digest, n.record.Record, n.record.digest
 		n.mux.SetDeployment(n.record.Deployment)
@@ -253,20 +245,14 @@ func (n *Node) hasLiveNode(matches func(*member) bool) bool {
 
 // reconcileRecord brings the record up to date with the directory and with what the other nodes have sent.
 func (n *Node) reconcileRecord(isTick bool) {
-	if n.options.IsObserver {
-		return
-	}
 	n.addListedNodes()
 	if !n.hasRecord() {
 		n.updateOwnEntry()
 		return
 	}
 	n.followInitRequest()
-	if n.mergeRecords(); n.usesLocks {
-		n.advanceCreation()
-	} else {
-		n.advanceFormation()
-	}
+	n.mergeRecords()
+	n.advanceFormation()
 	n.raiseDatabaseFormat()
 	n.acceptRecordedGenerations()
 	n.updateOwnEntry()

@@ -17,9 +17,10 @@ import (
 // Recover runs engine.Recover on the instance of the node's name. If that is replicated and has no majority, recovery.Force
 // continues it from this node's replica.
 func Recover(ctx context.Context, options Options, recovery base.RecoverOptions) (report base.RecoveryReport, err error) {
+	options.isRecovery = true
 	n := newPinnedNode(options)
 	recovered := n.getInstance(options.Self.Name)
-	n.isRecovering, recovered.isRecovering = true, true
+	recovered.isRecovering = true
 	if err := n.open(ctx); err != nil {
 		return report, err
 	}
@@ -76,7 +77,7 @@ func (n *Node) waitForReplica(ctx context.Context, instance string, timeout time
 
 // isRecoveringWithoutLog reports whether Recover has opened a file of which other nodes may have a group.
 func (n *Node) isRecoveringWithoutLog() bool {
-	return n.isRecovering && n.replicas == nil && n.getService().Replicas > 1
+	return n.options.isRecovery && n.replicas == nil && n.getService().Replicas > 1
 }
 
 // checkNoOtherReplica refuses a recovery that would retire a group which no peer has fenced. Silent nodes may have one, so
@@ -131,8 +132,6 @@ func (n *Node) isRunningRecovered(ctx context.Context, name string) bool {
 func (n *Node) reserveForRecovery(name string, mayStop bool) (*instance, error) {
 	known := n.instances[name]
 	switch {
-	case n.isIsolated: // The peers would retire the database of the other deployment.
-		return nil, base.Errorf(base.CodeFenced, "%s", n.explainForeignNodes())
 	case n.checkLock(name) != nil && known != nil:
 		return nil, n.checkLock(name)
 	case known == nil:

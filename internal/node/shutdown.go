@@ -147,7 +147,9 @@ func (n *Node) releaseResources() error {
 		n.isLeaving = true
 		n.endLifetime()
 	})
-	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask }) // The context cannot end.
+	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { // The context cannot end.
+		return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask
+	})
 	n.unsubscribe()
 	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
 	if n.replicas != nil {

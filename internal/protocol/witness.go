@@ -20,16 +20,7 @@ func (m *Machine) scheduleReports() {
 	}
 }
 
-// connectUnmetConfirmers repeats until the handshakes have happened, in which both sides store the other's incarnation.
-func (m *Machine) connectUnmetConfirmers() {
-	for _, name := range m.fencing.ListUnmetConfirmers(func(name string) bool { return len(m.getPeer(name).channels) > 0 }) {
-		m.scheduleReports()
-		m.requestConnection(m.getPeer(name))
-	}
-}
-
 func (m *Machine) sendReports() {
-	m.connectUnmetConfirmers()
 	for _, name := range m.fencing.ListLaggingWitnesses() {
 		m.scheduleReports()
 		if p := m.getPeer(name); p.session == nil {

@@ -1,4 +1,6 @@
-# The only service of a directory starts on empty disks (open)
+# The only service of a directory starts on empty disks
+
+**Fixed** by [the lock](../only-init-creates.md). Every service now needs `init`, and no node creates an instance of its lock. The rest of this file describes b445def9.
 
 **Found by** the model tester `remaining`. All nodes started without their volumes, and a key ran twice.
 

@@ -77,34 +77,6 @@ func TestVerificationEndsWithLastAnswerOrTimeout(t *testing.T) {
 	}
 }
 
-func TestNewDatabaseWaitsForConfirmersOfEveryService(t *testing.T) {
-	for name, endWait := range map[string]func(*Guard){
-		"answer":      func(g *Guard) { confirmAll(g, 0, "booking-2") },
-		"retirement":  func(g *Guard) { g.NoteRetirement("booking-2") },
-		"declaration": (*Guard).DeclareFirstStart,
-	} {
-		g := newGuard(t, record.Meta{FileIdentity: "file"}, 0, false)
-		g.SetDirectory(buildSnapshot(t, "self", "self-1", "self-2", "self-3", "self-4", "self-5", "audit-1", "booking-1", "booking-2"), 1)
-		require.Subset(t, g.StartVerification(nil).Connect, []string{"audit-1", "booking-1", "booking-2"})
-		require.Len(t, g.ListMissingPeers(), 3)
-		confirmAll(g, 0, "self-1", "self-2", "self-3", "self-4", "self-5", "audit-1", "booking-1")
-		failAll(g, "booking-2")
-		g.HandleTimeout()
-		require.Equal(t, Step{Missing: []string{"booking-2"}}, g.Advance())
-		require.ErrorContains(t, g.CheckActive(), "is new, and peer booking-2 must still confirm")
-		endWait(g)
-		require.True(t, g.Advance().Trust, name)
-	}
-}
-
-func TestNewDatabaseNeedsThreeOfFourConfirmersOfLargeService(t *testing.T) {
-	g := newGuard(t, record.Meta{FileIdentity: "file"}, 40, false)
-	confirmAll(g, 0, g.ranking[2:]...)
-	require.ElementsMatch(t, g.ranking[:2], g.Advance().Missing)
-	confirmAll(g, 0, g.ranking[1])
-	require.True(t, g.Advance().Trust)
-}
-
 func TestCopyNeedsEveryPeerToConfirmAndStoreItsEpoch(t *testing.T) {
 	g := newGuard(t, record.Meta{FileIdentity: "other", Confirmed: true}, 2, false)
 	g.StartVerification(nil)
@@ -180,24 +152,34 @@ func TestFindObjection(t *testing.T) {
 	}
 }
 
-func TestNewDatabaseOfOnlyServiceNeedsEverySiblingOrAnActiveOne(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		hello     wire.Hello
-		isTrusted bool
-	}{
-		"new":       {wire.Hello{}, false},
-		"recovered": {wire.Hello{Ready: true, Predecessors: []base.Incarnation{3}}, false},
-		"active":    {wire.Hello{Ready: true}, true},
+func TestNewDatabaseWaitsForNoPeerAndIsFencedOnlyIfRestored(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		g := newGuard(t, record.Meta{FileIdentity: "file"}, 40, false)
+		g.IsRestored = isRestored
+		asked := g.StartVerification(nil).Connect
+		require.Equal(t, g.witnesses, asked)
+		failAll(g, asked...)
+		step := g.Advance()
+		require.Equal(t, !isRestored, step.Trust)
+		require.Equal(t, isRestored, step.Objection != "")
+	}
+}
+
+func TestUnprovedDatabaseWaitsForItsPeersOrADeclaration(t *testing.T) {
+	for name, endWait := range map[string]func(*Guard){
+		"answer":      func(g *Guard) { confirmAll(g, 0, "peer-1") },
+		"retirement":  func(g *Guard) { g.NoteRetirement("peer-1") },
+		"declaration": (*Guard).DeclareCurrent,
 	} {
-		g := newGuard(t, record.Meta{FileIdentity: "file"}, 0, false)
-		g.SetDirectory(buildSnapshot(t, "self", "self-1", "self-2", "self-3", "self-4", "self-5", "self-6"), 1)
-		silent := g.ranking[5]
-		confirmAll(g, 0, g.ranking[1:5]...)
-		testCase.hello.From = g.ranking[0]
-		g.NoteHello(Evidence{Hello: &testCase.hello})
-		require.Equal(t, testCase.isTrusted, g.Advance().Trust, name)
-		require.Equal(t, []string{silent}, g.ListUnmetConfirmers(g.HasConfirmed), name)
-		confirmAll(g, 0, silent)
-		require.True(t, g.Advance().Trust, name)
+		g := newGuard(t, record.Meta{FileIdentity: "file", Confirmed: true}, 2, false)
+		g.RequireConfirmations([]string{"peer-0", "peer-1"})
+		g.StartVerification(nil)
+		confirmAll(g, 0, "peer-0")
+		g.HandleTimeout()
+		require.Equal(t, Step{Missing: []string{"peer-1"}}, g.Advance())
+		require.ErrorContains(t, g.CheckActive(), `run "callkernel confirm self"`)
+		endWait(g)
+		g.Advance()
+		require.NoError(t, g.CheckActive(), name)
 	}
 }

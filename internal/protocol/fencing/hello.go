@@ -67,13 +67,11 @@ func (g *Guard) canConfirm(evidence Evidence) bool {
 // NoteHello records the verdict of evidence. Any objection must have been applied. It reports whether the database is still trusted.
 func (g *Guard) NoteHello(evidence Evidence) (isTrusted bool) {
 	p := g.getPeer(evidence.Hello.From)
+	p.hasSentHello = true
 	isTrusted = g.reason == "" && !g.Meta.HasLostCommits()
 	if isTrusted && g.canConfirm(evidence) {
 		p.verdict.Set(g.Log, confirmed)
 		p.isRetired.Set(g.Log, false)
-		if evidence.Hello.Ready && len(evidence.Hello.Predecessors) == 0 && !g.Meta.Confirmed {
-			g.hasActiveConfirmer.Set(g.Log, true)
-		}
 	} else {
 		p.verdict.Set(g.Log, notConfirmed)
 	}

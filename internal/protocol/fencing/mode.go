@@ -60,14 +60,8 @@ func (g *Guard) CheckActive() error {
 		if len(g.ListMissingPeers()) == 0 {
 			return base.Errorf(base.CodeFenced, "the database of instance %s waits for no peer, and has yet to commit its confirmation", name)
 		}
-		if g.Meta.Confirmed {
-			return base.Errorf(base.CodeFenced, "the only copy of instance %s has no restart proof, and %s must still confirm that it was not "+
-				"rolled back. Start those peers, or run \"callkernel init %s --force\" if you know that it was not",
-				name, base.DescribePeers(g.ListMissingPeers()), g.Self.Service)
-		}
-		return base.Errorf(base.CodeFenced, "the database of instance %s is new, and %s must still confirm that it replaces no other. "+
-			"If the instance has run before, start it with its disks. Otherwise start those peers, or run \"callkernel init %s --force\"",
-			name, base.DescribePeers(g.ListMissingPeers()), g.Self.Service)
+		return base.Errorf(base.CodeFenced, "the only copy of instance %s has no restart proof, and %s must still confirm that it was not "+
+			"rolled back. Start those peers, or run \"callkernel confirm %[1]s\" if you know that it was not", name, base.DescribePeers(g.ListMissingPeers()))
 	default:
 		return base.Errorf(base.CodeFenced, "instance %s is %s", name, mode)
 	}

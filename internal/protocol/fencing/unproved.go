@@ -11,11 +11,14 @@ func (g *Guard) RequireConfirmations(peers []string) {
 	g.unprovedPeers = slices.Sorted(slices.Values(peers))
 }
 
+// DeclareCurrent reports that an operator knows the database not to be rolled back. A peer that answers can still fence it.
+func (g *Guard) DeclareCurrent() { g.isDeclaredCurrent = true }
+
 // IsProved reports whether no peer of RequireConfirmations has yet to answer.
 func (g *Guard) IsProved() bool { return len(g.unprovedPeers) == 0 }
 
 func (g *Guard) needsProof(name string) bool {
-	if _, isRequired := slices.BinarySearch(g.unprovedPeers, name); !isRequired || g.isFirstStart {
+	if _, isRequired := slices.BinarySearch(g.unprovedPeers, name); !isRequired || g.isDeclaredCurrent {
 		return false
 	}
 	_, isListed := g.directory.GetInstance(name)
