@@ -75,7 +75,7 @@ def omit_undrained_instance(cluster):
     start_with_open_runs(cluster)
     cluster.stop_node("payments-4", signal.SIGKILL)
     require_refused_reload(cluster, omit_instance("payments-4"), 'run "callkernel drain payments-4"')
-    cluster.require_command(False, "so ", "retire", "payments-4", "--yes")
+    cluster.require_command(False, "is not lost", "retire", "payments-4", "--yes")
     cluster.write_directory(SHARDS, ["payments-4"])
     cluster.start_nodes(["payments-4"])
     cluster.distribute_directory(SHARDS)
