@@ -20,7 +20,7 @@ def execute_case(cluster):
     cluster.wait_until_ready()
     restart_node(cluster, "booking-1", 1)
     cluster.wait_until_ready()
-    result = cluster.run_command("drain", "booking-3", "--abandon-keys", "--wait", "25s")
+    result = cluster.run_command("drain", "booking-3", "--abandon-service", "--wait", "25s")
     return 0, result.returncode
 
 

@@ -12,12 +12,10 @@ def run_retirement():
         stop_nodes(["front-1"])
     time.sleep(1)
     print_progress("exit codes of retire:", [execute_cli("retire", instance, "--yes").returncode for instance in instances])
+    require_value(start_nodes(list_nodes("payments")), "the nodes start with empty disks")
+    print_progress("exit codes of the repeated retire:", [execute_cli("retire", instance, "--yes").returncode for instance in instances])
     if IS_CONTROL:
         stop_nodes(["front-1"])
-    pathlib.Path("empty.db").touch()
-    for instance in instances:
-        restore_backup("empty.db", "payments-1", instance)
-    require_value(start_nodes(list_nodes("payments")), "the successors start")
     steps = [{"kind": "sleep", "name": "wait", "duration_ms": 8000}]
     call_ids = send_to_instance("booking-1", "call", method="payments.flow", requests=[{"token": f"flow/{index}", "steps": steps} for index in range(40)])
     count_states = lambda: dict(collections.Counter(get_status("booking-1", call_id)["state"] for call_id in call_ids))

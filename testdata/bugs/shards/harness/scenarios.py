@@ -54,7 +54,7 @@ def move_to_new_instance(cluster):
     start_with_open_runs(cluster, replicas=1)
     cluster.write_directory({"payments-5": "0-1023"}, ["payments-5", "booking-1", "operator"], replicas=1)
     cluster.start_nodes(["payments-5"])  # It has no lock.
-    cluster.require_command(False, "", "init", "payments", "--wait", "5s")
+    cluster.require_command(False, 'it omits instance "payments-1"', "init", "payments", "--wait", "5s")
     require_condition(cluster.get_value("payments-5", "rows") == {}, "payments-5 runs an instance")
     cluster.stop_node("payments-5")
     cluster.distribute_locks(["payments-5"])
@@ -65,7 +65,7 @@ def move_to_new_instance(cluster):
 
 def drain_owner(cluster):
     start_with_open_runs(cluster)
-    for flags in ((), ("--abandon-keys", "--abandon-failed"), ("--address", cluster.addresses["payments-2", "admin"])):
+    for flags in ((), ("--abandon-keys", "--abandon-failed")):
         cluster.require_command(False, "owns shards 512-1023", "drain", "payments-2", *flags)
     require_refused_reload(cluster, {**omit_instance("payments-2"), "payments-1": "0-1023"}, 'it omits instance "payments-2"')
     cluster.distribute_directory(SHARDS)

@@ -9,10 +9,14 @@ def back_up_caller():
 
 def remove_last_instance(directory):
     directory["instances"].pop()
-    directory["instances"][-1]["shards"] = "0-1023"
 
 def run_restore():
-    start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 2, "replicas": 1}})
+    define_cluster({"booking": {"node_count": 1, "replicas": 1}, "payments": {"node_count": 2, "replicas": 1}})
+    directory = json.loads(pathlib.Path("directory.json").read_text())
+    for entry in directory["instances"]:
+        del entry["shards"]
+    pathlib.Path("directory.json").write_text(json.dumps(directory))
+    require_value(start_nodes(list(nodes)) and wait_until_healthy(), "the cluster starts")
     if IS_CONTROL:
         back_up_caller()
     execute_cli("drain", "payments-2").check_returncode()

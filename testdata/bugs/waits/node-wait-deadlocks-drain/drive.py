@@ -8,7 +8,7 @@ def execute_case(cluster):
         cluster.set_flag("control")
     call_id = cluster.send_to_booking("book")
     wait_until("the booking runs", lambda: cluster.get_status(call_id)["state"] == "running")
-    flags = ["--abandon-keys"] if "--abandon-keys" in cluster.run_command("drain", "--help", is_quiet=True).stdout else []
+    flags = ["--abandon-service"]  # The instance owns shards.
     cluster.run_command("drain", "booking-1", "--wait", "1s", *flags)
     cluster.set_flag("card-authorized")
     exit_code = cluster.run_command("drain", "booking-1", "--wait", "35s", *flags).returncode

@@ -1,4 +1,3 @@
 #!/usr/bin/env bash
-# Usage: [CONTROL=1] run.sh CHECKOUT. Exits with 1 while the bug exists, 0 without it, and 3 for a harness error.
-case_directory=$(dirname "$(realpath "$0")")
-exec "$case_directory/../../records/harness/run_case.sh" "${1:-}" "$case_directory"
+# Usage: run.sh CHECKOUT. A shard never changes its instance, so this case runs a scenario of shards/harness/scenarios.py.
+exec "$(dirname "$(realpath "$0")")/../../shards/harness/run_case.sh" "${1:-}" move_by_reload
