@@ -127,6 +127,11 @@ func (f *initFlags) initService(ctx context.Context, s *session, snapshot *direc
 	if err != nil {
 		return result, fmt.Errorf("%w. Restore that file, or delete it if the service's nodes run with their disks", err)
 	}
+	if f.replacedID == "" {
+		if err := snapshot.WithLocks(directory.Locks{name: {Lock: previous}}).CheckLayout(name); err != nil {
+			return result, err
+		}
+	}
 	if err := checkAdminAddresses(snapshot, name); err != nil {
 		return result, err
 	}

@@ -2,6 +2,7 @@ package integration_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -41,7 +42,7 @@ func TestRetiredInstanceGetsOneEmptySuccessor(t *testing.T) {
 		s.startNodes(all...)
 		s.initLedger(0)
 		s.waitForKernels()
-		instance := "ledger-0"
+		instance, node := fmt.Sprint("ledger-", len(all)-1), len(all)-1
 		if s.settings.Instances > 0 {
 			instance = "ledger.0"
 		}
@@ -49,13 +50,13 @@ func TestRetiredInstanceGetsOneEmptySuccessor(t *testing.T) {
 			s.backUpRow(instance)
 			lost := s.getIncarnation(instance)
 			s.waitUntil("a replica prevents a successor", func() bool {
-				_, err := s.nodes[0].CreateSuccessor(s.ctx, instance, lost)
+				_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
 				return callkernel.GetCode(err) == callkernel.CodeInvalidArgument
 			})
 			s.replaceDisks(all...)
 			s.requireFor(time.Second, "nothing starts empty", func() bool { return s.countReplicas(hasReplicaData) == 0 })
 
-			lock, err := s.nodes[0].CreateSuccessor(s.ctx, instance, lost)
+			lock, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
 			require.NoError(t, err)
 			require.Equal(t, expectedGeneration+1, getLockedGeneration(t, lock, instance))
 			require.Zero(t, s.countBackedUpRows(instance))

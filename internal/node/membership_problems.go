@@ -103,7 +103,7 @@ func (n *Node) explainLostInstances() string {
 		return ""
 	}
 	return fmt.Sprintf("No node that responds has a replica of %s. Start the nodes that have one. If every replica is lost, restore a backup, "+
-		"or an empty file in its place.", formatNames(missing))
+		`or an empty file in its place, or run "callkernel retire".`, formatNames(missing))
 }
 
 func (n *Node) explainNodeShortage() string {

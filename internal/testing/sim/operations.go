@@ -22,7 +22,7 @@ func scheduleRandomOperation(s *simulation, duration time.Duration) func() error
 	if s.Random().IntN(3) != 0 {
 		return nil
 	}
-	return world.DrawElement[operation](s.Random(), scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn)(s, duration)
+	return world.DrawElement[operation](s.Random(), scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn, scheduleShardMove)(s, duration)
 }
 
 // scheduleRollingDeploy deploys the release that adds a service's methods, instance by instance. Some

@@ -25,6 +25,7 @@ var faultsScenario = Scenario{
 		"fault_read_error", "fault_flipped_bit", "long_view_compared", "flipped_bit_detected", "oversized_update_refused",
 		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
 		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled",
+		"operation_shard_move_refused", "operation_drain_refused",
 		"operation_drain_completed", "operation_drain_abandoned_failures", "messages_replayed_after_gc",
 		"call_backlogged", "call_rebound", "call_rerouted", "call_resent", "status_resent", "stale_status_dropped",
 		"lease_granted", "turn_granted", "turn_expired", "demand_resent", "cancel_resent", "caller_throttled",

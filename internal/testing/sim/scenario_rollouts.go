@@ -25,6 +25,7 @@ var rolloutProcedures = []procedure{
 	{"reuse_volume", (*orchestrator).canRemovePods, (*orchestrator).reuseVolumes, true},
 	{"reuse_address", (*orchestrator).hasDNSName, (*orchestrator).swapAddressWithCaller, true},
 	{"single_copy_image", (*orchestrator).hasFixedInstances, (*orchestrator).startSingleCopyImage, false},
+	{"move_shards", (*orchestrator).hasListedInstances, (*orchestrator).moveShards, false},
 	{"remove_instance", (*orchestrator).canRemoveInstance, (*orchestrator).removeInstance, false},
 }
 

@@ -82,7 +82,7 @@ func runSignalsScenario(s *simulation) error {
 		})
 	}
 	if !c.isReplicated {
-		c.scheduleTask(world.DrawElement(c.Random(), c.removeMember, c.deployHandlers))
+		c.scheduleTask(world.DrawElement(c.Random(), c.removeMember, c.moveShards, c.deployHandlers))
 	}
 	if err := c.runFaults(); err != nil {
 		return err
@@ -224,6 +224,9 @@ func (c *customs) removeMember() error {
 	c.reloadDirectory(slices.DeleteFunc(c.Directory(), func(entry callkernel.Instance) bool { return entry.Name == leaving.Name }))
 	return nil
 }
+
+// moveShards attempts to give shard 0, and with it the schedules, to another instance.
+func (c *customs) moveShards() error { return c.attemptShardMove("customs") }
 
 // deployHandlers makes an instance reject reviews for a while, so that calls are bound again with their signals.
 func (c *customs) deployHandlers() error {

@@ -170,6 +170,11 @@ func (i *Instance) ReloadDirectory() error {
 	return i.Cluster.FillDirectory(&i.Process.directory, i.Cluster.directory)
 }
 
+// OfferDirectory gives the process entries instead of the published directory, and returns its refusal. There must be a process.
+func (i *Instance) OfferDirectory(entries []callkernel.Instance) error {
+	return i.Cluster.FillDirectory(&i.Process.directory, entries)
+}
+
 func (i *Instance) startProcessIfDue() {
 	controller := i.Cluster.Controller()
 	if i.Process != nil || !i.isEnabled || i.outageCount > 0 || !controller.IsAlive() {

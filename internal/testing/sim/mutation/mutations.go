@@ -96,6 +96,10 @@ var faultMutations = []mutation{
 	{"late_child_not_compensated", "protocol", "reportToParent",
 		`child.State == base.StateDone`, `child.State == base.StateDone && !child.IsCancelRequested()`},
 
+	// Shards.
+	{"reload_moves_shards", "node", "checkDirectoryUpdate",
+		`snapshot.CheckLayout(n.options.Self.Service)`, `nil`},
+
 	// Rollback.
 	{"rollback_keeps_sequence_numbers", "protocol", "Rollback",
 		`ch.ChannelRecord = before`, `_ = before`},

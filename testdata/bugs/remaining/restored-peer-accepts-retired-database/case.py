@@ -1,5 +1,5 @@
 """booking.0 is retired and its call is cancelled. payments-1 is then restored from a backup that precedes the retirement.
-The retired database returns where it reaches only payments-1, which accepts its charge.
+The retired database returns where it reaches only payments-1, which must refuse its charge because of the generation in the lock.
 
 CONTROL=1 repeats `retire` after the recovery."""
 from cluster import *
@@ -8,7 +8,9 @@ def retire_booking():
     return execute_cli("retire", "booking.0", "--yes", is_printed=True).returncode == 0
 
 def run_restore():
-    start_cluster({"front": {"node_count": 1}, "booking": {"node_count": 3, "instances": 1}, "payments": {"node_count": 1}})
+    require_init()
+    single_copy = {"node_count": 1, "replicas": 1}
+    start_cluster({"front": single_copy, "booking": {"node_count": 3, "instances": 1}, "payments": single_copy})
     wait_for_final_state("booking.0", make_call("booking.0", "payments.hold", {"token": "probe"}))
     execute_cli("backup", "--database", "payments-1/payments-1.db", "backup.db").check_returncode()
     stop_nodes(["payments-1"], signal.SIGTERM)
@@ -27,7 +29,7 @@ def run_restore():
     require_value(not IS_CONTROL or wait_until(retire_booking, 30), "every peer confirms the repeated retirement")
     partition_nodes(["front-1"], list_nodes("booking"))
     require_value(start_nodes(list_nodes("booking")), "the nodes return with their disks")
-    wait_until(lambda: count_effects("payments")["charge:deposit"] or IS_CONTROL and "fenced" in execute_cli("status").stdout, 60)
+    wait_until(lambda: count_effects("payments")["charge:deposit"] or "fenced" in execute_cli("status").stdout, 60)
     return "cancelled, 0 charge(s)", f"{get_status('front-1', call_id)['state']}, {count_effects('payments')['charge:deposit']} charge(s)"
 
 run_case(run_restore)

@@ -5,11 +5,10 @@ from listed_service import *
 RELOAD_INTERVAL_SECONDS = float(os.environ.get("RELOAD_INTERVAL_SECONDS", 0.3))
 removed_node, *remaining_nodes = nodes = [f"payments-{index}" for index in range(4)]
 final_shards = {"payments-1": "0-255", "payments-2": "256-511", "payments-3": "512-1023"}
-start_services(nodes, {**final_shards, "payments-3": "512-767", removed_node: "768-1023"})
-assert wait_until(lambda: execute_cli("drain", removed_node).returncode == 0, 60)  # Step 2.
-set_listed_nodes(nodes, final_shards)  # Step 3.
+start_services(nodes, final_shards)
+assert wait_until(lambda: execute_cli("drain", removed_node).returncode == 0, 60)
 assert submit_charges(pods["booking-0"], create_keys(100), 20) == 100
-for name in remaining_nodes + BOOKING_NODES + [removed_node] if IS_CONTROL else nodes + BOOKING_NODES:  # Step 4.
+for name in remaining_nodes + BOOKING_NODES + [removed_node] if IS_CONTROL else nodes + BOOKING_NODES:
     set_listed_nodes(remaining_nodes, final_shards, [name])
     time.sleep(RELOAD_INTERVAL_SECONDS)
 assert pods[removed_node].delete() == 0
