@@ -32,6 +32,13 @@ func (f *fleet) checkHealthy() error {
 	return nil
 }
 
+func (f *fleet) checkCallerRuns() error {
+	if f.findActivation(f.caller.Name) == nil {
+		return errors.New("the caller does not run")
+	}
+	return nil
+}
+
 // checkBalanced returns an error unless each node runs at most its share of the instances of trucks.
 func (f *fleet) checkBalanced() error {
 	counts, nodeCount := map[string]int{}, len(f.listEnabledMachines())

@@ -41,6 +41,8 @@ type fleet struct {
 	hasOverlappingFaults bool
 	// crashedNodes holds the nodes that a handler has killed.
 	crashedNodes map[string]bool
+	// unrecoveredInstances have lost their databases, so no node may set them up.
+	unrecoveredInstances map[string]bool
 }
 
 // machine is a node of a fleet.
@@ -58,6 +60,8 @@ type machine struct {
 	shutdownErr error
 	// isForeign says that the node belongs to another deployment, whose kernels neither succeed the fleet's nor run its clients.
 	isForeign bool
+	// kernelBan, unless empty, says why the node must set no instance up.
+	kernelBan string
 	// beforeSetup, unless nil, is the first step of NodeConfig.Setup.
 	beforeSetup func(context.Context, *callkernel.Kernel) error
 }
@@ -81,7 +85,8 @@ func (a *activation) isStarted() bool {
 func newFleet(s *simulation, trucks callkernel.Service, nodeCount int) (f *fleet, err error) {
 	f = &fleet{
 		simulation: s, trucks: trucks, activations: map[string][]*activation{}, schemaVersions: map[string]int{}, crashedNodes: map[string]bool{},
-		submissions: submissionLog{ids: map[int]callkernel.CallID{}, revisions: map[callkernel.CallID]uint64{}},
+		unrecoveredInstances: map[string]bool{},
+		submissions:          submissionLog{ids: map[int]callkernel.CallID{}, revisions: map[callkernel.CallID]uint64{}},
 	}
 	s.Services, s.limits.IdempotencyKeyRetention = []callkernel.Service{trucks}, base.NewDefaultLimits().IdempotencyKeyRetention
 	s.addService(workload.Target{Service: "trucks", Weight: 3, Keyed: trucks.Keyed || trucks.Instances == 0})
@@ -176,6 +181,9 @@ func (f *fleet) configureNode(m *machine, process *cluster.Process, config *call
 	version := m.schemaVersion
 	config.SchemaVersion = version
 	config.Setup = func(ctx context.Context, kernel *callkernel.Kernel) error {
+		if name := kernel.Instance().Name; process.IsAlive() && (m.kernelBan != "" || f.unrecoveredInstances[name]) {
+			f.Fail(fmt.Errorf("%s sets %s up, although %s", m.Name, name, cmp.Or(m.kernelBan, "that has not been recovered")))
+		}
 		if m.beforeSetup != nil {
 			if err := m.beforeSetup(ctx, kernel); err != nil {
 				return err

@@ -414,13 +414,6 @@ func TestCallerFindsLeaderWhoseAddressItHasNeverDialed(t *testing.T) {
 	})
 }
 
-func (f *fleet) checkCallerRuns() error {
-	if f.findActivation(f.caller.Name) == nil {
-		return errors.New("the caller does not run")
-	}
-	return nil
-}
-
 // The first node that a handler has killed returns only after the second, whose leader must bring no fourth node into the group.
 func TestCrashingHandlerKillsOnlyNodesOfItsGroup(t *testing.T) {
 	for nodeCount := 4; nodeCount <= 8; nodeCount++ {

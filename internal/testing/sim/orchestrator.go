@@ -28,8 +28,10 @@ var errKilled = errors.New("the process ended before Shutdown returned")
 // isInDNS says that it is published, by either means.
 type orchestrator struct {
 	*fleet
-	monitor         *commitMonitor
-	procedureName   string
+	monitor       *commitMonitor
+	procedureName string
+	// firstLock is the earliest lock of the service that has been distributed.
+	firstLock       *directory.Lock
 	hasTwoAddresses bool
 	// changesAddresses says that a node gets another address when its pod is recreated. freeHost is the latest one that was left.
 	changesAddresses bool
@@ -62,7 +64,7 @@ func startOrchestrator(s *simulation, trucks callkernel.Service, nodeCount int, 
 		}
 	}
 	f.hasOverlappingFaults = true
-	o := &orchestrator{fleet: f, hasTwoAddresses: hasTwoAddresses}
+	o := &orchestrator{fleet: f, monitor: new(commitMonitor), hasTwoAddresses: hasTwoAddresses}
 	if nodeCount == 2 {
 		s.Counters["operator_two_nodes"]++
 	}
@@ -71,12 +73,17 @@ func startOrchestrator(s *simulation, trucks callkernel.Service, nodeCount int, 
 		o.equipMachine(m)
 		o.startTask(s.drawOffset(time.Second), m.Start)
 	}
-	if s.Random().IntN(3) == 0 { // It races the cluster's own init.
+	if s.HasManualInit {
+		if err := o.createServiceUnderFaults(); err != nil {
+			return nil, fmt.Errorf("first start: %w", err)
+		}
+	} else if s.Random().IntN(3) == 0 { // It races the cluster's own init.
 		o.startTask(s.drawOffset(2*time.Second), func() { o.runInit(o.drawNode()) })
 	}
 	if err := s.WaitUntil(time.Minute, f.checkHealthy); err != nil {
 		return nil, fmt.Errorf("first start: %w", err)
 	}
+	o.firstLock = s.GetLock(trucks.Name)
 	o.monitor = s.startCommitMonitor(trucks, func() bool { return o.isCanaryRolledBack })
 	return o, o.waitForAllCopies()
 }

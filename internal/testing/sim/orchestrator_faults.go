@@ -39,18 +39,9 @@ func (o *orchestrator) scheduleDisturbances(duration time.Duration, toleratesCra
 	o.hasCrashes = toleratesCrash && o.hasThreeNodes() && maybeSchedule(func(m *machine) { o.crashProcess(m, o.drawOffset(5*time.Second)) })
 }
 
-// runInit ignores the result of init, which may be a refusal. The monitor would notice a second group.
+// runInit delays no procedure.
 func (o *orchestrator) runInit(m *machine) {
-	if process := m.Process; process != nil && process.Node != nil {
-		o.Counters["operator_init"]++
-		m.Tracef("runs init")
-		process.Go(func() {
-			ctx, cancel := process.WithTimeout(process.Context(), 30*time.Second)
-			defer cancel()
-			_, err := process.InitService(ctx, callkernel.InitOptions{})
-			m.Tracef("init returns %v", err)
-		})
-	}
+	o.Controller().Go(func() { o.runInitScript(m, 30*time.Second) })
 }
 
 // showPartialDNS shows m a random part of the published records, or an error.
@@ -178,6 +169,10 @@ func (o *orchestrator) breakLink(first, second *machine) (repair func()) {
 		backward = network.LinkUp
 	}
 	return setLinkStates(first, second, forward, backward)
+}
+
+func cutHosts(first, second *machine) (repair func()) {
+	return setLinkStates(first, second, network.LinkDown, network.LinkDown)
 }
 
 func setLinkStates(first, second *machine, forward, backward network.LinkState) (repair func()) {

@@ -62,8 +62,13 @@ func listProcedureCounters(candidates []procedure) (names []string) {
 	return names
 }
 
-// runProcedures runs one to three of candidates on a random service.
 func (s *simulation) runProcedures(candidates []procedure) error {
+	_, err := s.runRandomProcedures(candidates)
+	return err
+}
+
+// runRandomProcedures runs one to three of candidates on a random service, and checks the final state.
+func (s *simulation) runRandomProcedures(candidates []procedure) (*orchestrator, error) {
 	random := s.Random()
 	trucks, nodeCount := callkernel.Service{Name: "trucks"}, world.DrawElement(random, 2, 3, 3, 3, 3, 4, 4, 5, 6, maxNodeCount)
 	if form := random.IntN(6); form > 0 {
@@ -84,7 +89,7 @@ func (s *simulation) runProcedures(candidates []procedure) error {
 	s.limits.Replication.RotationBytes = world.DrawElement(random, 64<<10, 256<<10)
 	o, err := startOrchestrator(s, trucks, nodeCount, trucks.DNS != "" && random.IntN(4) == 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	o.changesAddresses = trucks.DNS != "" && random.IntN(2) == 0
 	for range world.DrawElement(random, 1, 2, 2, 3) {
@@ -94,10 +99,10 @@ func (s *simulation) runProcedures(candidates []procedure) error {
 		}
 		selected := world.DrawElement(random, applicable...)
 		if err := o.runProcedure(selected); err != nil {
-			return fmt.Errorf("%s: %w", selected.name, err)
+			return nil, fmt.Errorf("%s: %w", selected.name, err)
 		}
 	}
-	return o.checkFinalState()
+	return o, o.checkFinalState()
 }
 
 func (o *orchestrator) runProcedure(selected procedure) error {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,20 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/directory"
 )
-
-// fetchLock runs init on m with the lock file of m, and publishes nothing.
-func (f *fleet) fetchLock(m *machine) (lock *directory.Lock, _ error) {
-	err := f.runOnNode(m, func(ctx context.Context, _ *callkernel.Node) error {
-		content, err := m.Process.InitService(ctx, callkernel.InitOptions{})
-		if err == nil {
-			lock, err = directory.ParseLock("the result of init", content)
-		}
-		return err
-	})
-	return lock, err
-}
 
 func (f *fleet) callInstances(names []string, timeout time.Duration) error {
 	for _, name := range names {
@@ -100,7 +86,7 @@ func TestListedServiceFormsOnlyThroughInit(t *testing.T) {
 		if err := errors.Join(checkHoldsNoReplica(f.machines, `run "callkernel init trucks"`), f.waitUntilAllReady()); err != nil {
 			return err
 		}
-		lock, err := f.fetchLock(f.machines[0])
+		lock, err := f.fetchLock(f.machines[0], callkernel.InitOptions{}, initTimeout)
 		if err != nil {
 			return err
 		}
@@ -115,7 +101,7 @@ func TestInitCreatesNothingOnEmptyNodesWithLockWhilePeerIsSilent(t *testing.T) {
 	assert.Empty(t, runSecondDeploymentScript(1, 6, func(f *fleet) error {
 		killNode(f.caller)
 		_, empty := f.replaceWithEmptyNodes(true)
-		lock, err := f.fetchLock(empty[1])
+		lock, err := f.fetchLock(empty[1], callkernel.InitOptions{}, initTimeout)
 		if err != nil || !lock.Equals(f.GetLock("trucks")) {
 			return fmt.Errorf("init returns lock %+v and error %w, expected the published lock", lock, err)
 		}
@@ -132,7 +118,7 @@ func TestInitIsRefusedByPeerThatVerifiesItsDatabase(t *testing.T) {
 		f.PublishDirectory([]callkernel.Instance{f.caller.Entry, {Name: "payments-1", Service: "payments", Address: "payments-1:7000"}})
 		f.caller.Start()
 		f.Sleep(200 * time.Millisecond)
-		_, err := f.fetchLock(empty[0])
+		_, err := f.fetchLock(empty[0], callkernel.InitOptions{}, initTimeout)
 		return checkErrorContains(err, "node booking-1 knows service trucks by id")
 	}))
 }
@@ -141,7 +127,7 @@ func TestInitIsRefusedByPeerThatVerifiesItsDatabase(t *testing.T) {
 func (f *fleet) formSecondDeployment() (original, second []*machine, _ error) {
 	killNode(f.caller)
 	original, second = f.replaceWithEmptyNodes(false)
-	lock, err := f.fetchLock(second[0])
+	lock, err := f.fetchLock(second[0], callkernel.InitOptions{}, initTimeout)
 	for _, m := range second {
 		m.isForeign = true
 		m.OverrideLock(m.Service, lock)
