@@ -187,7 +187,7 @@ func (o *orchestrator) addInstance() error {
 func (o *orchestrator) listStagingNodes() error {
 	var staging []*machine
 	var stagingHosts []string
-	for range 3 {
+	for range o.monitor.replicaCount {
 		o.Counters["staging_node"]++
 		m := o.newMachine(fmt.Sprint("staging-", o.Counters["staging_node"]), o.trucks.Name)
 		o.Instances = o.Instances[:len(o.Instances)-1] // Neither the monitor nor the published locks concern it.
