@@ -74,6 +74,14 @@ func (l *Lock) HasInstance(name string) bool {
 // IsRemoved reports whether Removed has name.
 func (l *Lock) IsRemoved(name string) bool { return slices.Contains(l.Removed, name) }
 
+// CountNames returns the number of listed instances that the lock, which may be nil, has or has removed. It only rises under one ID.
+func (l *Lock) CountNames() int {
+	if l == nil {
+		return 0
+	}
+	return len(l.Instances) + len(l.Removed)
+}
+
 // Equals reports whether the locks, which may be nil, have the same content.
 func (l *Lock) Equals(other *Lock) bool { return reflect.DeepEqual(l, other) }
 

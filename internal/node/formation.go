@@ -37,8 +37,9 @@ type initReport struct {
 	Init      *initRequest `json:"init,omitempty"`
 	// Initializer is the node whose request the sender follows.
 	Initializer string `json:"initializer,omitempty"`
-	// LockID is the id in the sender's lock.
-	LockID directory.ServiceID `json:"lock_id,omitempty"`
+	// LockID and LockNameCount are the id and CountNames of the sender's lock.
+	LockID        directory.ServiceID `json:"lock_id,omitempty"`
+	LockNameCount int                 `json:"lock_name_count,omitempty"`
 	// HasBackup says that the sender has a backup that no group uses yet.
 	HasBackup bool `json:"has_backup,omitempty"`
 }
@@ -76,7 +77,7 @@ func (n *Node) buildInitReport() initReport {
 		own.Initializer = n.init.initializer
 	}
 	if lock := n.getLock(); lock != nil {
-		own.LockID = lock.ID
+		own.LockID, own.LockNameCount = lock.ID, lock.CountNames()
 	}
 	return own
 }

@@ -35,6 +35,8 @@ type initCall struct {
 	foundersPresentTime time.Duration
 	// conflict names a node that stores another id. It ends the call only once the node knows that it cannot join that id.
 	conflict error
+	// mayCreateInstances is set once checkInstancesAreNew has succeeded.
+	mayCreateInstances bool
 }
 
 // InitService creates the instances of the directory that have never existed, and returns the service's lock. In development mode,
@@ -87,6 +89,11 @@ func (n *Node) advanceInit(call *initCall) (*directory.Lock, error) {
 	}
 	if n.getService().Instances == 0 && request.IsApproved {
 		request.Instances = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !n.isUncreated(name, lock) })
+	}
+	if len(request.Instances) > 0 && !call.mayCreateInstances {
+		if call.mayCreateInstances, err = n.checkInstancesAreNew(request.Instances, lock, replacedIDs); !call.mayCreateInstances {
+			return nil, err
+		}
 	}
 	isCreated := hasID && n.isFormed() && len(request.Instances) == 0 && n.record.savedDigest == n.record.digest
 	switch {
@@ -201,6 +208,30 @@ func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs 
 			service, lock.ID, replacedID)
 	}
 	return isApproved, nil
+}
+
+// checkInstancesAreNew refuses to create names if lock, which may be nil, or the record could have forgotten them. It returns false and
+// no error until every node has answered.
+func (n *Node) checkInstancesAreNew(names []string, lock *directory.Lock, replacedIDs []directory.ServiceID) (areNew bool, _ error) {
+	service, members := n.options.Self.Service, n.members.listMembers(responseTimeout)
+	laterIndex := slices.IndexFunc(members, func(m *member) bool {
+		return m.report.LockNameCount > lock.CountNames() && !slices.Contains(replacedIDs, m.report.LockID)
+	})
+	switch {
+	case !n.members.hasHeardAllNodes():
+		return false, nil
+	case lock == nil && laterIndex < 0: // The service is being created.
+		return true, nil
+	case !n.isUnanimous(): // Another record may have names.
+		return false, nil
+	case laterIndex >= 0:
+		return false, base.Errorf(base.CodeWrongDatabase, `%s may have existed, because node %s has a later lock of service %s than node %s. `+
+			`Run "callkernel init %[3]s" with that lock file`, formatNames(names), members[laterIndex].report.Node, service, n.options.Self.Name)
+	case len(n.record.Instances) == 0:
+		return false, base.Errorf(base.CodeWrongDatabase, "%s may have existed, because no node has a disk of service %s that could show it. Start its "+
+			`nodes with their disks. If all are lost, restore the backups, or run "callkernel init %[2]s --replace %[3]s"`, formatNames(names), service, lock.ID)
+	}
+	return true, nil
 }
 
 // isUncreated reports whether neither lock, which may be nil, nor a node knows that the listed instance has existed.
