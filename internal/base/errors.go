@@ -141,3 +141,6 @@ func MarkMismatch(err error) error {
 func IsMismatch(err error) bool {
 	return errors.As(err, new(mismatchError))
 }
+
+// ErrNoPeerAnswered is wrapped by the error of a recovery that reaches no peer, and therefore needs RecoverOptions.Force.
+var ErrNoPeerAnswered = errors.New("no peer has answered")

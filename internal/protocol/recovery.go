@@ -121,7 +121,7 @@ func (m *Machine) CheckRecoveryPhase() error {
 func (m *Machine) StartCatchUp() error {
 	state := m.recovery
 	cause := m.findLossCause()
-	if err := m.checkNoSuccessor(); err != nil {
+	if err := cmp.Or(m.checkNoSuccessor(), m.checkPeerHasAnswered(cause)); err != nil {
 		return err
 	}
 	if m.loadLocalOutcomes(cause != ""); cause != "" {
@@ -153,6 +153,19 @@ func (m *Machine) checkNoSuccessor() error {
 		}
 	}
 	return nil
+}
+
+// checkPeerHasAnswered refuses to draw a generation for a restored file without any peer, since only a peer can know that the same
+// file has been recovered before. Instances of the own service do not count as peers to wait for, as they may be fenced too.
+func (m *Machine) checkPeerHasAnswered(cause string) error {
+	state := m.recovery
+	hasOtherService := len(m.directory.ListNames()) > len(m.directory.ListServiceNames(m.self.Service))
+	if cause == "" || state.Force || state.reason.Get() != "" || !hasOtherService || !m.fencing.IsCopy() ||
+		slices.ContainsFunc(listByKey(state.scans), func(scan *peerScan) bool { return scan.hasAnswered.Get() }) {
+		return nil
+	}
+	return base.Errorf(base.CodeInvalidArgument, "%w, so the recovery of instance %s cannot learn of an earlier one, whose revisions it could "+
+		"repeat. Start a peer. If all are lost too, pass --force (RecoverOptions.Force)", base.ErrNoPeerAnswered, m.self.Name)
 }
 
 // FinishRecovery lets the database start again. It follows a final report.

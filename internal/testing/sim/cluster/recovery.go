@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"errors"
+
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // NewClone returns a stopped second machine with the instance's name and an empty disk. It is not in
@@ -27,6 +30,9 @@ func (p *Process) runRecovery() error {
 	instance := p.Instance
 	instance.Tracef("recovery starts")
 	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{})
+	if errors.Is(err, base.ErrNoPeerAnswered) {
+		report, err = callkernel.Recover(ctx, config, callkernel.RecoverOptions{Force: true})
+	}
 	if callkernel.GetCode(err) == callkernel.CodeUnaccounted { // The handler of the report checks the periods.
 		err = nil
 	}
