@@ -1,5 +1,7 @@
 # Removing an instance, and using its name again
 
+A drained name has since become [final](fixed-shards.md), and an instance with shards cannot be removed.
+
 ## Compensations after a drain
 
 A drain looked only at open calls. A done child of an open parent is not one, so the drain ended, the instance was removed, and the

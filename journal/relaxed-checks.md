@@ -730,3 +730,9 @@ The model testers `crashes` and `members` judged these from their diffs, and had
 | `TestLargeMigrationReachesFollowersOutsideTheSharedLog` binds its bytes; `TestRandomBitFlipsGiveNoWrongValue` has a timeout per flip; `TestPageShowsStepsWithTimes` allows a date; `TestBlockedWriterIsLoggedAndFailsLiveness` waits for its pattern; `.ci/run` has background steps (961e2f42) | As strict | |
 | `TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod` expects its empty batch last (0f04a60b; also read by the third model) | As strict. The comparison is exact, the order is the same, and the awaited call is still withheld | |
 | `Loss.ReportedCalls` in the checker ([the defect](bugs/checker-misses-late-lost-child.md); read only by the third model) | **Looser,** and right: G8 permits a reported loss. It waives only the start time, for the reported ids, and its test refuses another id. It trusts the library's report, so a call that is wrongly reported as lost is excused too | |
+
+## After the removal of shard moves
+
+The audit's `mayPrecedeRelease` and the exception of `sameInstanceHolds` are gone, and the workload checks the owner of every follow-up. Random removals in the
+simulator and the testbed call `Drain`, and abandon failed calls only after its refusal. The audit still uses `ForceDrain`, since all its instances own shards.
+[fixed-shards.md](fixed-shards.md#tests) lists what the removal cost in tests.

@@ -1,5 +1,7 @@
 # One owner per shard
 
+This mechanism has been removed: [a shard never changes its instance](fixed-shards.md).
+
 ## Problem
 
 A callee accepted a keyed call if its own directory gave it the shard. With two versions of the directory in use, 20 of 21 keys ran

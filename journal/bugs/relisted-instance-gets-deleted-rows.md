@@ -1,4 +1,4 @@
-# A removed instance that is listed again gets its rows back (open)
+# A removed instance that is listed again gets its rows back (fixed)
 
 **Found by** the model tester `remaining`. Its node had an empty disk, and the other nodes still had its replicas.
 
@@ -10,3 +10,5 @@ its disk meanwhile, G9 requires exactly these rows. Both histories have the same
 
 **Third reading.** The argument holds. Refusing in both histories is the only other choice. It would undo D20, and break the documented return of a removed instance
 with its rows (`TestRemovedInstancesStartWhenTheyAreListedAgain`). No commit is lost or repeated: the rows are the instance's latest confirmed ones.
+
+**Since then.** [A drained name is final](../fixed-shards.md). The script now requires the refusal of that directory, and checks every row.

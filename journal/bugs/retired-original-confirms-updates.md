@@ -1,4 +1,4 @@
-# A running database keeps serving after its backup was recovered elsewhere (open)
+# A running database keeps serving after its backup was recovered elsewhere (a limit)
 
 **Found by** a model tester, and confirmed on real processes. A single copy ran behind a partition while `recover --force` made its backup the successor on another host.
 After the partition had ended, the idle original answered `View` for all 40 s of the trial. It then confirmed six `Update`s in 3 s, until its report to a witness fenced it. The successor lacks those rows.
@@ -14,4 +14,6 @@ It bounds the time and does not prevent the loss, and every idle single copy wou
 **Second reading.** The argument holds. The original receives no message in either history, and it never restarts, so no check at a start applies.
 The recovery cannot tell a partitioned original from a destroyed one either, which is the case that it exists for.
 
-**Test.** `testdata/bugs/remaining/retired-original-confirms-updates`, which is expected to fail.
+**Test.** `testdata/bugs/remaining/retired-original-confirms-updates`.
+
+**Since then.** It is [a limit](../../docs/guarantees.md#the-limits-of-recovery), which needs `replicas: 1`. The script asserts that the original of a replicated instance confirms nothing.

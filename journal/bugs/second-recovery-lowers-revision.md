@@ -1,4 +1,4 @@
-# The second recovery of one backup can lower a revision (open)
+# The second recovery of one backup can lower a revision (a limit)
 
 **Found by** [a seed](../relaxed-checks.md) of `lost-disks`, and reproduced on real processes. It is the exception of G6.
 
@@ -10,4 +10,6 @@ and a clock that may read the same or less. Any rule gives it the same revisions
 **Second reading.** The argument holds. Only state that outlasts the first recovery could order the two. The backup is copied and never written, the disk is lost,
 and tmpfs ends with the reboot or the new host that follows a lost disk. A random or larger increment cannot exceed its own earlier result for certain.
 
-**Test.** `testdata/bugs/remaining/second-recovery-lowers-revision`, which is expected to fail.
+**Test.** `testdata/bugs/remaining/second-recovery-lowers-revision`.
+
+**Since then.** It is [a limit](../../docs/guarantees.md#the-limits-of-recovery). A recovery that reaches no peer needs `--force`, which the script asserts.

@@ -1,4 +1,4 @@
-# Steady calls that wait for calls of their own method starve a shard move (open)
+# Steady calls that wait for calls of their own method starve a shard move (fixed)
 
 - **Found by:** reading the limits of [the rule](sender-with-hook-deadlocks-shard-move.md).
 - **Symptom:** The old owner does not release the shard while the traffic lasts, and rejects its calls for doubling periods.
@@ -7,3 +7,5 @@
   and accepting both adds runs. A fix would have to move open runs and their steps between databases, which was not attempted.
 - **Workaround:** Stop the calls that start such runs, or send the signal from another method.
 - **Test:** `testdata/bugs/remaining/steady-same-method-senders-starve-shard-move`, whose control stops the traffic.
+
+**Since then.** [A shard never changes its instance](../fixed-shards.md). The script now requires the refusal of that directory, and checks every row.

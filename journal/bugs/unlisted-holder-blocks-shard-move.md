@@ -1,4 +1,4 @@
-# A shard move waits for a caller that no longer lists the old owner (open)
+# A shard move waits for a caller that no longer lists the old owner (fixed)
 
 - **Found by:** reading [shard-handoff.md](../shard-handoff.md) (D27, journal H9).
 - **Symptom:** A run waits for a descendant in its own moving shard, whose caller has a directory without the old owner. The run was still open after 25 s,
@@ -6,4 +6,6 @@
 - **Cause:** Only the old owner may run the descendant, and the caller has no address for it and accepts no connection from it.
 - **Fix:** Open, and not attempted. The caller would have to trust an instance that its directory has removed, or the new owner would have to run a call beside the old one.
   The documented order of a move and of a removal avoids it.
-- **Test:** `testdata/bugs/remaining/unlisted-holder-blocks-shard-move`, which is expected to fail.
+- **Test:** `testdata/bugs/remaining/unlisted-holder-blocks-shard-move`.
+
+**Since then.** [A shard never changes its instance](../fixed-shards.md). The script now requires the refusal of that directory, and checks every row.
