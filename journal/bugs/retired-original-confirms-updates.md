@@ -16,4 +16,4 @@ The recovery cannot tell a partitioned original from a destroyed one either, whi
 
 **Test.** `testdata/bugs/remaining/retired-original-confirms-updates`.
 
-**Since then.** It is [a limit](../../docs/guarantees.md#the-limits-of-recovery), which needs `replicas: 1`. The script asserts that the original of a replicated instance confirms nothing.
+**Since then.** It is [a limit](../../docs/guarantees.md#the-limits-of-recovery), which needs `replicas: 1`. The script asserts that default, and that the recovery of a replicated instance is refused.

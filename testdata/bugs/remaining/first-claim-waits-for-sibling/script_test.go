@@ -12,8 +12,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
 
-// TestKnownIssue calls a listed, keyed service of which one instance has been down since the first start.
-// The control kills that instance after the shard claims.
+// TestKnownIssue calls a listed, keyed service of which one instance has been down since "init", which needs every node, returned the lock.
+// The control kills that instance 10 s later.
 func TestKnownIssue(t *testing.T) {
 	const siblingCount, callCount = 4, 20
 	scenario := Scenario{Name: t.Name(), run: func(s *simulation) error {
@@ -23,6 +23,9 @@ func TestKnownIssue(t *testing.T) {
 			s.addNode("payments")
 		}
 		s.Start()
+		for s.GetLock("payments") == nil {
+			s.Sleep(time.Microsecond * 100)
+		}
 		if os.Getenv("CONTROL") == "1" {
 			s.Sleep(10 * time.Second)
 		}

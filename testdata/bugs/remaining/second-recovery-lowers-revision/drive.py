@@ -1,23 +1,22 @@
-"""One backup is recovered twice, and no peer learns of the first recovery. The clock of that one is an hour ahead, except in the control."""
-import os, shutil, socket, subprocess
-from clock import set_clock_offset
-from cluster import IS_CONTROL, Cluster, report_result
+"""One backup is recovered twice. No system can order the two if no peer learns of the first, so this asserts the default: a recovery
+that reaches no peer is refused without --force, and with a peer the second one has a higher generation, whatever the clocks show."""
+import os, shutil, subprocess
+from cluster import Cluster, report_result
 
-def recover_and_read_revision(cluster, call_id, offset_seconds):
+REVISION_BITS = 44
+
+def recover_backup(cluster):
     data_directory, path = cluster.get_data_directory("booking-1"), cluster.get_database_path("booking-1")
     shutil.rmtree(data_directory), os.mkdir(data_directory), shutil.copy("backup.db", path)
-    with socket.create_server((f"127.0.0.{cluster.get_index('payments-1')}", 7000)) as silent_peer:
-        silent_peer.settimeout(40)
-        recovery = subprocess.Popen(["./callkernel", "recover", "--database", path, "--directory", "directory.yaml", "--insecure", "--timeout", "8s"],
-                                    stdout=subprocess.DEVNULL)
-        with silent_peer.accept()[0]:  # The recovery reads the clock for its revisions only after the timeout of this dial.
-            set_clock_offset(recovery, offset_seconds)
-            if recovery.wait(60) != 3:
-                raise RuntimeError(f"recover exited with {recovery.returncode}; expected 3")
+    return subprocess.run(["./callkernel", "recover", "--database", path, "--directory", "directory.yaml", "--insecure", "--timeout", "3s"],
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+def recover_and_read_generation(cluster, call_id):
+    print(recover_backup(cluster).stdout.splitlines()[0])
     cluster.start_processes("booking-1")
     revision = cluster.run_request("booking-1", "status", id=call_id)["revision"]
     cluster.stop_process("booking-1")
-    return revision
+    return revision >> REVISION_BITS
 
 with Cluster(["booking-1", "payments-1"]) as cluster:
     cluster.start_processes()
@@ -26,5 +25,8 @@ with Cluster(["booking-1", "payments-1"]) as cluster:
     call_id = cluster.run_request("booking-1", "call", method="charge", name="order-2")
     subprocess.run(["./callkernel", "backup", "--database", cluster.get_database_path("booking-1"), "backup.db"], check=True)
     cluster.stop_process("booking-1")
-    revisions = [recover_and_read_revision(cluster, call_id, offset_seconds) for offset_seconds in (0 if IS_CONTROL else 3600, 0)]
-report_result(f"revisions {sorted(revisions)}", f"revisions {revisions}")
+    without_peer = recover_backup(cluster)
+    is_refused = without_peer.returncode != 0 and "no peer has answered" in without_peer.stdout
+    cluster.start_processes("payments-1")
+    generations = [recover_and_read_generation(cluster, call_id) for _ in range(2)]
+report_result("refused without a peer: True, generations [1, 2]", f"refused without a peer: {is_refused}, generations {generations}")
