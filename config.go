@@ -67,7 +67,8 @@ type Config struct {
 	MaxBacklogCalls int
 	// RejectionTimeout is how long a call is offered again while callees lack its handler, cannot
 	// decode its request for a short handler or do not own its shard, as during a rolling deploy, or while the
-	// one instance that may run it is not in the directory. It then fails, unless it is a compensation. Default: 15 minutes.
+	// one instance that may run it is not in the directory. It then fails, unless it is a compensation or a child, which counts as
+	// suspended. Default: 15 minutes.
 	//
 	// It also bounds a wait that blocks an ordering key; see [WithOrderingKey].
 	RejectionTimeout time.Duration

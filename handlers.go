@@ -15,7 +15,7 @@ type CommitFunc[Resp any] func(ctx context.Context, tx *Tx) (Resp, error)
 // HandleTx registers a short handler. Deduplication, the handler's effect and the result are one
 // transaction, so handler is a transaction function. An error discards its work and is retried
 // under the method's [RetryPolicy], unless it is [Permanent]. A call whose request does not fit Req is
-// offered again, like one without a handler, for up to Config.RejectionTimeout.
+// offered again, like one without a handler, for up to Config.RejectionTimeout unless it is a child.
 //
 // options extend those of [NewMethod]. Like every registration, HandleTx panics after
 // [Kernel.Start], and Start reports any other misuse.

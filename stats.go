@@ -156,7 +156,7 @@ type StorageStats = base.StorageStats
 //	FailingHooks   int       // have failed at least once and have not committed
 //
 //	RetryingRuns         int // open runs whose handler has failed three or more times in a row
-//	SuspendedRuns        int // open runs that keep failing without a retry limit, or do not fit the deployed code
+//	SuspendedRuns        int // open runs that keep failing without a retry limit or do not fit the deployed code, and children past RejectionTimeout
 //	SuspendedHooks       int // failing hooks whose payload does not fit the deployed code
 //	FailingCompensations int // open calls of compensations whose latest attempt has failed
 type MethodStats = base.MethodStats

@@ -36,7 +36,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Open runs keep failing, or do not fit the deployed code. `callkernel calls list --problem suspended` shows the reason.
+          summary: Open runs keep failing, or do not fit the deployed code. `callkernel calls list --problem suspended` shows the reason, and the caller's log names a rejected child.
       - alert: CallkernelCompensationsFailing
         expr: callkernel_failing_compensations > 0
         for: 5m

@@ -72,7 +72,7 @@ func TestTimedOutAttemptCannotCommit(t *testing.T) {
 	staleErrors := make(chan error, 3)
 	_, caller, callee := startPair(t, handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error {
 		<-ctx.Done()
-		staleErrors <- run.ReportProgress(context.WithoutCancel(ctx), "stale")
+		staleErrors <- callStepOnOtherGoroutine(func() error { return run.ReportProgress(context.WithoutCancel(ctx), "stale") })
 		return nil
 	}, quickRetries, callkernel.WithAttemptTimeout(5*time.Millisecond)))
 	require.Empty(t, caller.WaitForState(kerneltest.Call(caller, charge, 1), callkernel.StateFailed).Progress)

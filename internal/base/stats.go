@@ -76,6 +76,7 @@ type MethodStats struct {
 	// RetryingRuns have failed three or more times in a row. OpenRuns includes them.
 	RetryingRuns int `json:"retrying_runs"`
 	// SuspendedRuns keep failing without a retry limit, or do not fit the deployed code. OpenRuns includes them.
+	// At a caller, it also counts the child calls that callees have rejected for longer than RejectionTimeout.
 	SuspendedRuns int `json:"suspended_runs"`
 	// SuspendedHooks have a payload that does not fit the deployed code. FailingHooks includes them.
 	SuspendedHooks int `json:"suspended_hooks"`

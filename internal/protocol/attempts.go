@@ -136,6 +136,12 @@ func (m *Machine) FinishAttempt(a *Attempt, response []byte, err error) {
 	m.finishFunction(&a.run.task, a.kind, response, err)
 }
 
+// FailAttempt is FinishAttempt with the permanent error err, which also becomes the end cause of a.
+func (m *Machine) FailAttempt(a *Attempt, err error) {
+	m.FinishAttempt(a, nil, err)
+	a.cause = convertError(err)
+}
+
 // ReleaseAttempt reports that the function of a has returned and has nothing left to commit.
 func (m *Machine) ReleaseAttempt(a *Attempt) {
 	m.setSlot(a, false)

@@ -244,6 +244,7 @@ func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 		m.unbindCall(c, status.Error)
 		return
 	}
+	delete(c.task.method.suspendedChildren, c.ID.Counter)
 	m.copyStatus(c, status)
 }
 

@@ -84,6 +84,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 		stats := target.stats
 		stats.Method, stats.ActiveAttempts = target.name.String(), target.tasks.CountUsedSlots()
 		stats.BoundCalls, stats.OpenRuns = target.evicted.Get().Calls, target.evicted.Get().Runs
+		stats.SuspendedRuns = len(target.suspendedChildren)
 		byMethod[target] = &stats
 	}
 	for _, q := range m.backlog.ListQueues() {
