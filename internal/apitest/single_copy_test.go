@@ -1,8 +1,10 @@
 package apitest_test
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,4 +36,24 @@ func TestServiceOfOneNodeNeedsReplicaCountOrDevelopment(t *testing.T) {
 	require.ErrorContains(t, err, "{name: payments, replicas: 1}")
 	require.NoError(t, openAndShutDown("booking-1", false), "another service's setting is not required")
 	require.NoError(t, openAndShutDown("payments-1", true))
+}
+
+func TestWriteOfOtherProgramIsAdoptedAfterShutdownBesideView(t *testing.T) {
+	ctx, node := startSingleNode(t, handleCharge)
+	completeCall(t, node, charge, 1)
+	hasSnapshot, viewErrors := make(chan struct{}), make(chan error)
+	go func() {
+		viewErrors <- node.Kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			err := tx.QueryRowContext(ctx, "SELECT count(*) FROM effects").Scan(new(int))
+			close(hasSnapshot)
+			time.Sleep(time.Second)
+			return err
+		})
+	}()
+	receiveValue(t, hasSnapshot)
+	node.Stop()
+	require.NoError(t, receiveValue(t, viewErrors))
+	execOutsideKernel(t, node, "UPDATE effects SET value = 2")
+	node.Start()
+	require.Equal(t, []int{2}, listEffects(t, node, "charge"))
 }

@@ -17,6 +17,8 @@ const (
 	handOverTimeout = 3 * time.Second
 	// transferTimeout bounds its wait for others to lead the groups whose engines it has stopped.
 	transferTimeout = time.Second
+	// readerTimeout bounds its wait for the readers of a single copy. One that lasts longer leaves the file as a crash does.
+	readerTimeout = 10 * time.Second
 )
 
 var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")
@@ -58,6 +60,11 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 	}
 	n.waitAtMost(ctx, transferTimeout, func() bool {
 		return isAlone() || !slices.ContainsFunc(n.replicas.ListStatuses(), func(s replication.Status) bool { return s.IsLeader && s.HasQuorum })
+	})
+	n.waitAtMost(ctx, readerTimeout, func() bool {
+		return n.replicas == nil || !slices.ContainsFunc(n.replicas.ListStatuses(), func(s replication.Status) bool {
+			return s.IsLeader && len(s.Members) == 1 && s.HasData && !s.IsUsable && !s.HasLocalFault
+		})
 	})
 	// If this node does not return, a silent voter that does is the instance's only way to a majority.
 	var mustReturn bool
