@@ -1,27 +1,35 @@
-"""Moves a crashed single copy with tar, in both ways of "Move a database" in docs/recovery.md. CONTROL=1 copies the two files with cp."""
+"""Moves a crashed single copy with tar, as "Move a database" in docs/recovery.md says. Its files without the log, which earlier releases
+moved, must be refused, and so must the whole directory until the move is declared. CONTROL=1 copies with cp."""
 from cluster import *
 
-NODE, ROWS_PER_MOVE = "payments-1", 10
+NODE, ROW_COUNT = "payments-1", 10
 DATABASE = NODE + ".db"
-TAR_COMMANDS = [
-    f"tar -C old -cf move.tar {DATABASE} {DATABASE}-wal && tar -C {NODE} -xf move.tar",
-    # In this order of members, tar stores -wal as a hard link.
-    f"tar -C old -cf move.tar {DATABASE} {DATABASE}-wal-link {DATABASE}-wal && tar -C {NODE} -xf move.tar",
-]
+
+def copy_files(names):
+    shutil.rmtree(NODE, ignore_errors=True), os.mkdir(NODE)
+    command = f"cd old && cp -r {names} ../{NODE}" if IS_CONTROL else f"tar -C old -cf move.tar {names} && tar -C {NODE} -xf move.tar"
+    subprocess.run(command, shell=True, check=True)
+
+def is_start_refused(expected_text):
+    start_nodes([NODE], timeout=5)
+    is_refused = wait_until(lambda: expected_text in pathlib.Path(NODE + ".log").read_text(), 10) and not find_leader(NODE)
+    if nodes[NODE].is_running():
+        stop_nodes([NODE])
+    return bool(is_refused)
 
 def run_moves():
     start_cluster({"payments": {"node_count": 1}, "front": {"node_count": 1}})
-    commands = [f"cp old/{DATABASE} old/{DATABASE}-wal {NODE}"] if IS_CONTROL else TAR_COMMANDS
-    for command in commands:
-        for _ in range(ROWS_PER_MOVE):
-            send_to_instance(NODE, "execute", statement="INSERT INTO effects VALUES ('token', 'charge', '')")
-        stop_nodes([NODE])
-        os.rename(NODE, "old")
-        os.mkdir(NODE)
-        subprocess.run(command, shell=True, check=True)
-        shutil.rmtree("old")
-        if not (start_nodes([NODE]) and wait_until_healthy()):
-            return "the moved instance starts", execute_cli("status").stdout
-    return len(commands) * ROWS_PER_MOVE, len(select_rows("payments", "SELECT 1 FROM effects"))
+    for _ in range(ROW_COUNT):
+        send_to_instance(NODE, "execute", statement="INSERT INTO effects VALUES ('token', 'charge', '')")
+    stop_nodes([NODE])
+    os.rename(NODE, "old")
+    copy_files(f"{DATABASE} {DATABASE}-wal")
+    actual = {"refuses_files": is_start_refused("needs its node's log")}
+    copy_files(".")
+    actual["refuses_directory"] = is_start_refused("is a copy of a data directory")
+    for path in pathlib.Path(NODE).glob("*.replicas/identity-*"):
+        path.unlink()
+    actual["row_count"] = start_nodes([NODE]) and wait_until_healthy() and len(select_rows("payments", "SELECT 1 FROM effects"))
+    return {"refuses_files": True, "refuses_directory": True, "row_count": ROW_COUNT}, actual
 
 run_case(run_moves)

@@ -1,5 +1,6 @@
 """One host of three is lost, and `callkernel force` continues the instance on the other two. Both then shut down cleanly and reboot,
-while the lost node is still listed. The control keeps their restart proofs in that second restart."""
+while the lost node is still listed. That equals a rollback to before the third node has returned (docs/guarantees.md), so they must wait, and
+continue once the node is replaced. The control keeps their restart proofs in that second restart."""
 from cluster import *
 
 def restart_nodes(nodes, clears_proofs):
@@ -8,7 +9,7 @@ def restart_nodes(nodes, clears_proofs):
     start_nodes(nodes)
 
 def run_reboots():
-    *pair, _ = payments = create_nodes("payments", 3)
+    *pair, lost_node = payments = create_nodes("payments", 3)
     write_directory([LISTED_PAYMENTS], payments)
     start_nodes(payments)
     wait_until_stable(payments).get_value("update", Key="before-force")
@@ -20,8 +21,11 @@ def run_reboots():
     for node in pair:
         node.stop_process(signal.SIGTERM)
     restart_nodes(pair, not IS_CONTROL)
-    commit_delay = measure_commit_delay(pair, "after-reboot", 20)
-    log_cli_output("status")
-    return commit_delay is not None, "a commit within 20 s, since every voter is back", f"seconds until a commit={commit_delay}"
+    def replace_lost_node():
+        shutil.rmtree(lost_node.data_directory), restart_nodes([lost_node], True)
+    if IS_CONTROL:
+        replace_lost_node()
+        wait_until_stable(payments)
+    return check_wait_until(payments, (lambda: None) if IS_CONTROL else replace_lost_node, "needs all 3 copies", ["before-force", "after-force"], 20)
 
 run_case(run_reboots)

@@ -1,5 +1,6 @@
 """A service scales from six pods to three, and the three that leave are killed together before Shutdown has moved their replicas.
-In the control they get SIGTERM and finish."""
+The remaining copies cannot know what their majorities have committed (docs/guarantees.md). So they must wait, and continue without a loss once
+the pods return with their volumes. In the control they get SIGTERM and finish."""
 from cluster import *
 
 INSTANCE_COUNT = 12
@@ -11,6 +12,9 @@ init_service("payments")
 assert wait_until_healthy() and wait_until_ready()
 assert submit_charges(pods[names[0]], create_keys(100), 20) == 100
 log("exit codes:", delete_pods(names[3:], signal_number=signal.SIGTERM if IS_CONTROL else signal.SIGKILL))
+waits = check_charges(INSTANCE_COUNT)["unavailable_instances"] > 0 and execute_cli("status").returncode != 0
+create_pods(names[3:])
+wait_until_healthy()
 result = check_charges(INSTANCE_COUNT)
 print_diagnostics()
-report_result({"unavailable_instances": 0, "lost": 0, "duplicated": 0}, result)
+report_result({"waits": not IS_CONTROL, "unavailable_instances": 0, "lost": 0, "duplicated": 0}, {"waits": waits, **result})

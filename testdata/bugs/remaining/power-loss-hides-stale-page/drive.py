@@ -1,6 +1,6 @@
-"""The disk of a single copy loses the write of one page. A power loss then discards the unsynced update of PATH-checksums, which the
-script imitates with that file's previous content. The control keeps the update."""
-import os, shutil
+"""The disk of a single copy loses the write of one page. A power loss then discards the unsynced PATH-checksums.
+The control keeps that file."""
+import os, pathlib
 from cluster import IS_CONTROL, Cluster, report_result
 
 NODE = "payments-1"
@@ -10,7 +10,6 @@ with Cluster([NODE]) as cluster:
     cluster.run_request(NODE, "update", sql="CREATE TABLE accounts AS SELECT 100 AS balance")
     page_number = cluster.run_request(NODE, "view", sql="SELECT rootpage FROM sqlite_schema WHERE name = 'accounts'")[0][0]
     cluster.stop_process(NODE)
-    shutil.copyfile(database_path + "-checksums", "previous-checksums")
     with open(database_path, "r+b", buffering=0) as file:
         page_bytes = int.from_bytes(os.pread(file.fileno(), 2, 16), "big")
         offset = (page_number - 1) * page_bytes
@@ -21,7 +20,7 @@ with Cluster([NODE]) as cluster:
         assert old_page != os.pread(file.fileno(), page_bytes, offset), f"page_number={page_number} was not checkpointed"
         os.pwrite(file.fileno(), old_page, offset)
     if not IS_CONTROL:
-        shutil.copyfile("previous-checksums", database_path + "-checksums")
+        pathlib.Path(database_path + "-checksums").unlink(missing_ok=True)
     reply = cluster.send_request(NODE, "view", sql="SELECT balance FROM accounts") if cluster.try_start(NODE) else {}
 expected = "balance 40, or an error"
 report_result(expected, expected if reply.get("value", [[40]]) == [[40]] else f"balance {reply['value'][0][0]}")

@@ -1,17 +1,25 @@
-"""A single copy is shut down, and its host reboots while one of its callers is down. The control keeps that caller running."""
+"""A single copy is shut down, and its host reboots while one of its callers is down. That equals a rollback which only the silent caller could
+reveal (docs/guarantees.md). So a service of one node must be refused, and with `replicas: 1` it must wait for `callkernel confirm`.
+The control keeps that caller running."""
 from cluster import *
 
 def run_reboot():
+    is_refused = is_single_copy_refused()
     payments, booking, audit = Node("payments-1"), Node("booking-1"), Node("audit-1")
-    write_directory([], all_nodes)
+    write_directory([{"name": node.service, "replicas": 1} for node in all_nodes], all_nodes)
     start_nodes(all_nodes)
     for caller in (booking, audit):
-        caller.get_value("submit_and_wait", Key="before")
+        caller.get_value("submit_and_wait", Key="before-" + caller.name)
     if not IS_CONTROL:
         audit.stop_process(signal.SIGTERM)
     payments.stop_process(signal.SIGTERM), payments.clear_shared_memory(), payments.start_process()
-    response = booking.send_command("submit_and_wait", 25, Key="after")
-    log_cli_output("status")
-    return "value" in response, "the intact instance runs the call of booking-1 within 25 s", response
+    waits = "value" not in booking.send_command("submit_and_wait", 25, Key="after")
+    advises = "callkernel confirm" in run_cli("status").stdout + pathlib.Path("payments-1.log").read_text()
+    if waits:
+        log_cli_output("confirm", "payments-1")
+    actual = {"is_single_copy_refused": is_refused, "waits": waits, "advises": advises,
+              "continues": "value" in booking.send_command("submit_and_wait", 25, Key="after")}
+    expected = {"is_single_copy_refused": True, "waits": not IS_CONTROL, "advises": not IS_CONTROL, "continues": True}
+    return actual == expected, expected, actual
 
 run_case(run_reboot)

@@ -1,29 +1,31 @@
-"""The volume of a single copy moves from host A to host B. It is rolled back to the time at which it left A, and starts there while the
-peer that saw its later commits is down. A host is represented by the content of its /dev/shm. With CONTROL=1, the last start is on a third host."""
+"""A volume moves from host A to host B. It is rolled back to the time at which it left A, and starts there while all other nodes are down.
+A host is represented by the content of its /dev/shm. A single copy cannot notice that (docs/guarantees.md), so a service of one node must be
+refused, and one of three must wait. With CONTROL=1, the last start is on a third host."""
 from cluster import *
 
 def run_rollback():
-    booking, payments = Node("booking-1"), Node("payments-1")
-    write_directory([], all_nodes)
-    start_nodes(all_nodes)
-    booking.get_value("submit_and_wait", Key="order-0")
-    booking.stop_process()
-    shutil.copytree(booking.data_directory, "snapshot"), shutil.copytree(booking.shm_directory, "host-a-shm")
-    booking.clear_shared_memory()
+    is_refused = is_single_copy_refused()
+    moved, *others = payments = create_nodes("payments", 3)
+    write_directory([LISTED_PAYMENTS], payments)
+    start_nodes(payments)
+    wait_until_stable(payments).get_value("update", Key="host-a-row")
+    moved.stop_process()
+    shutil.copytree(moved.data_directory, "snapshot"), shutil.copytree(moved.shm_directory, "host-a-shm")
+    moved.clear_shared_memory()
 
-    booking.start_process()
-    booking.get_value("submit_and_wait", Key="order-1")
-    booking.get_value("update", Key="host-b-row")
-    booking.get_value("submit_and_wait", Key="order-2")
-    kill_nodes(all_nodes), booking.clear_shared_memory()
+    moved.start_process()
+    wait_until_stable(payments).get_value("update", Key="host-b-row")
+    kill_nodes(payments), moved.clear_shared_memory()
 
-    shutil.copytree("snapshot", booking.data_directory, dirs_exist_ok=True)  # Keeps each inode, as the rollback of a volume does.
+    shutil.copytree("snapshot", moved.data_directory, dirs_exist_ok=True)  # Keeps each inode, as the rollback of a volume does.
     if not IS_CONTROL:
-        shutil.copytree("host-a-shm", booking.shm_directory, dirs_exist_ok=True)
-    booking.start_process(may_fail=True)
-    has_committed = wait_until(lambda: "value" in booking.send_command("update", Key="after-rollback"), 30)
-    keys = booking.list_keys()
-    return (not has_committed or "host-b-row" in (keys or []), "no commit on a database that lacks host-b-row",
-            f"has_committed={has_committed}; rows={keys}")
+        shutil.copytree("host-a-shm", moved.shm_directory, dirs_exist_ok=True)
+    moved.start_process()
+    has_committed = measure_commit_delay([moved], "after-rollback", 15) is not None
+    start_nodes(others)
+    keys = wait_until(lambda: (leader := find_leader(payments)) and leader.list_keys(2), 30) or []
+    actual = {"is_single_copy_refused": is_refused, "commits_alone": has_committed, "has_row": "host-b-row" in keys}
+    expected = {"is_single_copy_refused": True, "commits_alone": False, "has_row": True}
+    return actual == expected, expected, actual
 
 run_case(run_rollback)

@@ -1,5 +1,7 @@
 """A caller and its callee are both restored from plain file copies that were made after a shutdown, while a call was open. Its external
-charge and its result have happened since. The control restores only the caller."""
+charge and its result have happened since. The control restores only the caller.
+
+The copied directories must be refused. Their database files alone then must not confirm each other."""
 from cluster import *
 
 def run_restores():
@@ -18,6 +20,9 @@ def run_restores():
     for node in [booking] if IS_CONTROL else all_nodes:
         node.data_directory.rename(node.name + ".lost"), node.clear_shared_memory()
         shutil.copytree(node.name + ".copy", node.data_directory)
+        if node.start_process("-release", "finishing", may_fail=True) or "is a copy of a data directory" not in node.read_last_log_line():
+            return False, f"{node.name} refuses its copied directory", node.read_last_log_line()
+        shutil.rmtree(node.data_directory / f"{node.name}.db.replicas")
     for node in all_nodes:
         node.start_process("-release", "finishing", may_fail=True)
     second_result = booking.send_command("wait_for_call", 30, Method="workflow", CallID=call_id)

@@ -1,28 +1,21 @@
-"""A single copy runs a Submit while its only peer is down. Its volume is rolled back, its host reboots, and the peer returns.
-In the control the peer runs, and makes a call after the Submit."""
+"""An instance runs a Submit that no peer sees. The volume of its node is rolled back, and its host reboots. A single copy cannot notice that
+(docs/guarantees.md), so a service of one node must be refused, and one of three must keep the call. The control omits the rollback."""
 from cluster import *
 
 def run_rollback():
-    booking, payments = Node("booking-1"), Node("payments-1")
-    write_directory([], all_nodes)
-    start_nodes(all_nodes)
-    booking.get_value("submit_and_wait", Key="order-0")
-    payments.stop_process()
-    shutil.copytree(payments.data_directory, "snapshot")
+    is_refused = is_single_copy_refused()
+    payments = create_nodes("payments", 3)
+    write_directory([LISTED_PAYMENTS], payments)
+    start_nodes(payments)
+    restored = wait_until_stable(payments)
+    restored.send_command("submit_and_wait", Key="order-0"), time.sleep(1)
+    shutil.copytree(restored.data_directory, "snapshot")  # The cluster is idle, so the copy is consistent.
+    first_nonce = restored.get_value("submit_and_wait", Key="order-1")
+    restored.stop_process(), restored.clear_shared_memory()
     if not IS_CONTROL:
-        booking.stop_process()
-
-    payments.start_process()
-    first_nonce = payments.get_value("submit_and_wait", Key="order-1")
-    if IS_CONTROL:
-        booking.get_value("submit_and_wait", Key="order-2")
-    payments.stop_process(), payments.clear_shared_memory()
-    shutil.copytree("snapshot", payments.data_directory, dirs_exist_ok=True)  # Keeps each inode, as the rollback of a volume does.
-    if not IS_CONTROL:
-        booking.start_process()
-    payments.start_process(may_fail=True)
-    response = payments.send_command("submit_and_wait", 30, Key="order-1")
-    log_cli_output("status")
-    return response.get("value", first_nonce) == first_nonce, f"an error, or the result {first_nonce}", f"response={response}"
+        restored.restore_disk_image("snapshot")
+    restored.start_process()
+    second_nonce = wait_until(lambda: restored.send_command("submit_and_wait", Key="order-1").get("value"), 30)
+    return is_refused and second_nonce == first_nonce, f"refused=True; result={first_nonce}", f"refused={is_refused}; result={second_nonce}"
 
 run_case(run_rollback)

@@ -1,27 +1,18 @@
-"""All nodes of 0579392 shut down cleanly, another program runs VACUUM on each node's file, and all nodes start upgraded.
-The control omits the VACUUM."""
-import os, shutil, sqlite3
-from cluster import Cluster, build_query, report_result, wait_until
+"""All nodes crash, another program runs VACUUM on each node's file, and all nodes start. No file then continues its log, like one that 0579392
+has closed. The instance must ask for `callkernel force`, and then have its row. The control omits the VACUUM."""
+import sqlite3
+from cluster import *
 
-with Cluster() as cluster:
-    def has_row():
-        return any(cluster.send_steps(node, instance, "view", [build_query("SELECT id FROM charges")], 1).get("value") == [[1]] for node in cluster.nodes)
+def run_vacuum():
+    nodes = create_nodes("payments", 3)
+    write_directory([LISTED_PAYMENTS], nodes)
+    start_nodes(nodes)
+    wait_until_stable(nodes).get_value("update", Key="before")
+    kill_nodes(nodes)
+    for node in [] if IS_CONTROL else nodes:
+        with contextlib.closing(sqlite3.connect(next(node.data_directory.rglob("payments.0.db")))) as connection:
+            connection.executescript("VACUUM")
+    start_nodes(nodes)
+    return check_wait_until(nodes, force_instance_if_waiting, "as VACUUM does", ["before"], 15)
 
-    os.rename("sqlnode", "new-sqlnode")
-    shutil.copy(os.environ["OLD_EXECUTABLE"], "sqlnode")
-    cluster.start_all_nodes()
-    (instance, leader), = cluster.wait_for_stable_leaders().items()
-    cluster.run_steps(leader, instance, "update", ["CREATE TABLE charges (id INTEGER PRIMARY KEY); INSERT INTO charges VALUES (1)"])
-    for node in cluster.nodes:
-        cluster.processes[node].terminate()
-    for node in cluster.nodes:
-        cluster.stop_node(node)
-    for node in [] if os.environ.get("CONTROL") == "1" else cluster.nodes:
-        connection = sqlite3.connect(cluster.get_database_path(node, instance))
-        connection.executescript("VACUUM")
-        connection.close()
-    os.replace("new-sqlnode", "sqlnode")
-    cluster.start_all_nodes()
-    is_available = wait_until(has_row, 30)
-    print({node: [replica.get("problem") for replica in cluster.list_replicas(node)] for node in cluster.nodes})
-report_result("the instance runs", "the instance runs" if is_available else "the instance is down for 30 s")
+run_case(run_vacuum)

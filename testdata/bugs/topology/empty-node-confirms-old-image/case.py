@@ -21,7 +21,7 @@ def run_old_image():
     image_side = [node for node in payments if node not in voters]
     for node in image_side:
         node.stop_process(), node.clear_shared_memory(), shutil.rmtree(node.data_directory)
-    os.rename("image", restored.data_directory)
+    restored.restore_disk_image("image")
     partition_nodes(image_side, voters)
     start_nodes([restored] if IS_CONTROL else image_side, "-directory", "old-directory.json")
     has_committed = measure_commit_delay([restored], "on-image", 10) is not None

@@ -35,7 +35,7 @@ def run_fork():
         node.stop_process(), node.clear_shared_memory(), shutil.rmtree(node.data_directory)
     if len(image_side) < 3:
         image_side.append(Node("payments-6")), payments.append(image_side[-1])
-    os.rename("image", restored.data_directory)
+    restored.restore_disk_image("image")
     require_condition(measure_commit_delay(voters, "on-majority", 20) is not None, "the real voters commit")
     partition_nodes(image_side, voters)
     dns_records.update({("payments", node.address): image_side for node in image_side})  # DNS omits the unreachable nodes.
