@@ -1,6 +1,6 @@
 """The rows of payments-1 and payments-2 are wrong, and both are restored as docs/recovery.md says: stop all nodes, move the files of the
 instances away on each, keep PATH.replicas, and run `recover --database`. That refuses without the other nodes, so the intact payments-3
-is started. The recovery of payments-1 then times out, with and without --force.
+is started. The recovery of payments-1 must then succeed, if necessary with --force.
 
 CONTROL=1 leaves payments-3 stopped. USES_OPEN=0 selects OpenNode. IS_NODE_LOST=1 restores only payments-1, and deletes the disk of payments-2."""
 from cluster import *
