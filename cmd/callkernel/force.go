@@ -107,7 +107,7 @@ func (f *forceFlags) forceInstance(ctx context.Context, s *session, args []strin
 			p.printLine("This was a dry run. The best replica is on %s.", best.Node)
 		} else {
 			p.printLine("%s continues from the replica on %s. If 'callkernel status' shows it fenced, run 'callkernel recover %[1]s'.", name, best.Node)
-			p.printLine("Remove each node that is gone for good from the directory or DNS. Otherwise the instance can wait for it again after a reboot.")
+			p.printLine("Replace each node that is gone for good, or lower 'replicas'. Otherwise the instance can wait for it again after a reboot.")
 		}
 	})
 }
