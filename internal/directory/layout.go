@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,9 @@ import (
 // The layout of a service is its instances and their shards. Once the service has a lock, that decides the layout, and the
 // directory supplies the nodes. So a directory that contradicts a lock misroutes no call of another service. The service's own
 // nodes refuse it, by CheckLayout and CheckNodeStart.
+
+// ErrNotDrained marks a directory whose only contradiction is that it omits an instance without shards.
+var ErrNotDrained = errors.New("which has not been drained")
 
 // CheckLayout returns an error that says how the directory contradicts the lock of service, and how to continue.
 func (s *Snapshot) CheckLayout(service string) error {
@@ -153,6 +157,7 @@ func (s *Snapshot) findContradiction(lock *Lock) error {
 		return fmt.Errorf(`it sets "instances: %d" and "keyed: %t", which cannot change; set "instances: %d" and "keyed: %t", and scale the `+
 			"service by adding or removing nodes", found.settings.Instances, found.settings.Keyed, count, isKeyed)
 	}
+	var omission error
 	for _, locked := range lock.Instances {
 		if instance, _ := s.GetInstance(locked.Name); instance.Service == lock.Service || !lock.needsEntry(locked) {
 			continue
@@ -160,12 +165,12 @@ func (s *Snapshot) findContradiction(lock *Lock) error {
 		if err := lock.checkRemovable(locked.Name); err != nil {
 			return fmt.Errorf("it omits instance %q; list it again: %w", locked.Name, err)
 		}
-		return fmt.Errorf(`it omits instance %q, which has not been drained; list it again, run "callkernel drain %[1]s", `+
-			"and distribute the lock that this writes", locked.Name)
+		omission = cmp.Or(omission, fmt.Errorf(`it omits instance %q, %w; list it again, run "callkernel drain %[1]s", `+
+			"and distribute the lock that this writes", locked.Name, ErrNotDrained))
 	}
 	// The only instance of a service owns all shards by default. It keeps them if the service grows without a "shards" key.
 	if ownerCount := len(lock.listShardOwners()); found.owners == nil && ownerCount == 1 || len(found.instanceNames) == 1 && ownerCount == 0 {
-		return nil
+		return omission
 	}
 	var changes []string
 	for _, name := range found.instanceNames {
@@ -175,7 +180,7 @@ func (s *Snapshot) findContradiction(lock *Lock) error {
 		}
 	}
 	if len(changes) == 0 {
-		return nil
+		return omission
 	}
 	return fmt.Errorf(`a shard never changes its instance; set "shards" to %s. %s`, strings.Join(changes, " and "), lock.describeSeparation())
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -54,10 +55,14 @@ func (n *Node) checkDirectoryUpdate(source *directory.Snapshot) error {
 	return cmp.Or(snapshot.CheckLayout(n.options.Self.Service), n.checkLayoutIsUnchanged(snapshot))
 }
 
-// checkLayout returns an error if a lock that has arrived after the node's start contradicts its directory or its layout.
+// checkLayout returns an error if a lock that has arrived after the node's start contradicts its directory or its layout. The lock
+// of an added instance is polled, and so can arrive before the reload of the directory that lists it.
 func (n *Node) checkLayout() error {
 	snapshot := n.options.GetDirectory()
-	return cmp.Or(snapshot.CheckNodeStart(n.options.Self.Service, n.options.Self.Name), n.checkLayoutIsUnchanged(snapshot))
+	if err := snapshot.CheckNodeStart(n.options.Self.Service, n.options.Self.Name); err != nil && !errors.Is(err, directory.ErrNotDrained) {
+		return err
+	}
+	return n.checkLayoutIsUnchanged(snapshot)
 }
 
 func (n *Node) checkLayoutIsUnchanged(snapshot *directory.Snapshot) error {
