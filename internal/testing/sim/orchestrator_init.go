@@ -81,8 +81,9 @@ func (o *orchestrator) createServiceUnderFaults() error {
 		}
 		return nil
 	}
-	mayLoseDisk := o.hasThreeNodes()
-	for range o.Random().IntN(4) {
+	// A lost disk together with a reboot is a double fault.
+	losesDisk, roundCount := o.hasThreeNodes() && o.Random().IntN(3) == 0, o.Random().IntN(4)
+	for round := range roundCount {
 		for range world.DrawElement(o.Random(), 1, 1, 2, 3) {
 			o.startTask(o.drawOffset(100*time.Millisecond), func() {
 				lock, err := o.fetchLock(o.drawNode(), callkernel.InitOptions{}, world.DrawLogUniform(o.Random(), time.Millisecond, 5*time.Second))
@@ -95,7 +96,11 @@ func (o *orchestrator) createServiceUnderFaults() error {
 			})
 		}
 		o.waitForInitStep()
-		mayLoseDisk = !o.disturbCreation(mayLoseDisk) && mayLoseDisk
+		if losesDisk && round == roundCount-1 {
+			o.loseFounder()
+		} else {
+			o.crashFounders(!losesDisk && o.Random().IntN(2) == 0)
+		}
 		if err := o.waitForTasks(); err != nil {
 			return err
 		}
@@ -121,27 +126,25 @@ func (o *orchestrator) waitForInitStep() {
 	o.ReachPoint = nil
 }
 
-// disturbCreation crashes nodes, or empties or replaces one if mayLoseDisk is set.
-func (o *orchestrator) disturbCreation(mayLoseDisk bool) (hasLostDisk bool) {
-	nodes := o.listNodes()
-	victim := nodes[0]
-	switch kind := o.Random().IntN(5); {
-	case kind == 0 && mayLoseDisk:
+// loseFounder empties the disk of a node, or replaces the node with one of another name.
+func (o *orchestrator) loseFounder() {
+	victim := o.drawNode()
+	victim.Tracef("loses its disk")
+	victim.Kill()
+	victim.Disk.RestoreSnapshot(nil)
+	if o.trucks.Instances == 0 || o.Random().IntN(2) == 0 {
 		o.Counters["init_node_lost_disk"]++
-		victim.Tracef("loses its disk")
-		victim.Kill()
-		victim.Disk.RestoreSnapshot(nil)
-		return true
-	case kind == 1 && mayLoseDisk && o.trucks.Instances > 0:
-		o.Counters["init_node_replaced"]++
-		killNode(victim)
-		victim.Disk.RestoreSnapshot(nil)
-		added := o.addNodes(1)[0]
-		added.kernelBan = victim.kernelBan
-		o.unpublishNodes(victim)
-		return true
+		return
 	}
-	losesPower := o.Random().IntN(2) == 0
+	o.Counters["init_node_replaced"]++
+	victim.Stop()
+	o.forbidKernels(victim.kernelBan, o.addNodes(1)...)
+	o.unpublishNodes(victim)
+}
+
+// crashFounders kills no node, one or all.
+func (o *orchestrator) crashFounders(losesPower bool) {
+	nodes := o.listNodes()
 	for _, m := range nodes[:world.DrawElement(o.Random(), 0, 1, 1, len(nodes))] {
 		o.Counters["init_node_crashed"]++
 		m.Tracef("crashes, and loses power: %t", losesPower)
@@ -149,7 +152,6 @@ func (o *orchestrator) disturbCreation(mayLoseDisk bool) (hasLostDisk bool) {
 			m.Disk.LosePower()
 		}
 	}
-	return false
 }
 
 // runInitScript runs init through m, as a start script does. That may be refused, but must never create the service again.

@@ -43,9 +43,11 @@ func (o *orchestrator) drawForeignLock() *directory.Lock {
 	return &foreign
 }
 
-// hideLock takes the lock file of the service from m, or gives it the first one, which lacks all later changes.
+// hideLock takes the lock file of the service from m, or gives it the first one, which lacks all later changes. An empty node
+// refuses to open with a lock that lacks a removal, since its directory then omits an instance.
 func (o *orchestrator) hideLock(m *machine) {
-	if !o.firstLock.Equals(o.GetLock(o.trucks.Name)) && o.Random().IntN(3) > 0 {
+	latest, isEmpty := o.GetLock(o.trucks.Name), !m.Disk.HasFile(func(string) bool { return true })
+	if !o.firstLock.Equals(latest) && (!isEmpty || len(latest.Removed) == 0) && o.Random().IntN(3) > 0 {
 		o.Counters["lock_stale"]++
 		m.Tracef("gets the first lock")
 		m.OverrideLock(o.trucks.Name, o.firstLock)

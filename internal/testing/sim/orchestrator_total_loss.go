@@ -84,7 +84,7 @@ func (o *orchestrator) replaceService(nodes []*machine) error {
 		o.Sleep(2 * time.Second)
 		o.startTask(0, func() { _, _ = o.fetchLock(o.drawNode(), options, 5*time.Second) }) // Its result is lost.
 		o.waitForInitStep()
-		o.disturbCreation(false)
+		o.crashFounders(o.Random().IntN(2) == 0)
 		if err := o.waitForTasks(); err != nil {
 			return err
 		}
