@@ -8,7 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-var errUnanswered = errors.New("the node did not answer; it is unreachable, paused or of an older release")
+var errUnanswered = errors.New("the node did not answer; it is unreachable, paused or of a release older than b445def9")
 
 // findSharedLink returns the shared link to a node of service, or nil. Another service can have taken the address of key over.
 func (m *Mux) findSharedLink(key linkKey, service string) *link {

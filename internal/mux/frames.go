@@ -23,7 +23,7 @@ const (
 	// b445def9 uses the next two values.
 )
 
-// offerFrame asks for a greeting. It is also a valid wire frame without messages, which a peer of wire version 2 ignores.
+// offerFrame asks for a greeting.
 var offerFrame = [17]byte{byte(kindOffer)}
 
 // IsMultiplexed reports whether frame belongs to the multiplexer, as opposed to a link's direct stream.

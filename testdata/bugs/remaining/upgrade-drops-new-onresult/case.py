@@ -1,4 +1,4 @@
-"""One caller node is upgraded. It makes no call beside 0579392, so every call gets its OnResult hook."""
+"""The caller is upgraded as a whole, so every call gets its OnResult hook. It refuses the callee of 0579392."""
 from old_release import *
 
-run_case(lambda: check_refusal("booking", 1))
+run_case(lambda: check_peer_refusal("booking"))
