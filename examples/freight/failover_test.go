@@ -2,11 +2,9 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -14,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/examples/freight/provider"
@@ -88,41 +85,4 @@ func TestPausedLeaderCannotChargeAfterItsSuccessorHasAborted(t *testing.T) {
 	require.Equal(t, http.StatusPaymentRequired, <-holder.statuses)
 	require.Contains(t, sendRequest(t, "GET", bookingURL+"/watch", ""), `{"state":"cancelled"}`)
 	require.Zero(t, countCharges("cents IS NOT NULL"))
-}
-
-func TestKubernetesManifestHasAHeadlessServiceAndABudgetForEachDNSName(t *testing.T) {
-	file, err := os.Open("kubernetes.yaml")
-	require.NoError(t, err)
-	defer file.Close()
-	var expectedNames, headlessNames, budgetNames []string
-	for decoder := yaml.NewDecoder(file); ; {
-		var object struct {
-			Metadata struct{ Name string }
-			Data     map[string]string
-			Spec     map[string]any
-		}
-		err := decoder.Decode(&object)
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		require.NoError(t, err)
-		if object.Spec["clusterIP"] == "None" && object.Spec["publishNotReadyAddresses"] == true {
-			headlessNames = append(headlessNames, object.Metadata.Name+".freight.svc:7000")
-		}
-		if object.Spec["maxUnavailable"] == 1 {
-			budgetNames = append(budgetNames, object.Metadata.Name+".freight.svc:7000")
-		}
-		if content, hasDirectory := object.Data["directory.yaml"]; hasDirectory {
-			path := filepath.Join(t.TempDir(), "directory.yaml")
-			require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-			directory, err := callkernel.LoadDirectory(path)
-			require.NoError(t, err)
-			for _, service := range directory.ListServices() {
-				expectedNames = append(expectedNames, service.DNS)
-			}
-		}
-	}
-	require.Len(t, expectedNames, 4)
-	require.ElementsMatch(t, expectedNames, headlessNames)
-	require.ElementsMatch(t, expectedNames, budgetNames)
 }

@@ -1,9 +1,9 @@
 # The freight platform on Kubernetes. Each service has a fixed number of instances, which its pods divide among themselves, so
-# "kubectl scale statefulset trucks --replicas 6" needs no other change. docs/tutorial.md has the steps.
+# scaling needs no change of the directory. docs/tutorial.md has the steps, and docs/kubernetes.md explains the settings.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: freight-directory}
-data:
+data: # "callkernel init" prints the four further keys, directory.yaml.SERVICE.lock.
   directory.yaml: |
     services:
       - {name: booking, instances: 12, keyed: true, dns: "booking.freight.svc:7000", admin_port: 7100}
@@ -39,20 +39,24 @@ spec:
   serviceName: booking
   replicas: 3
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete} # examples/kubernetes/rollout.sh replaces the pods.
   selector: {matchLabels: {app: booking}}
   template:
     metadata: {labels: {app: booking}}
     spec:
-      terminationGracePeriodSeconds: 120
+      terminationGracePeriodSeconds: 330
       topologySpreadConstraints:
-        - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: booking}}}
+        - {maxSkew: 1, minDomains: 3, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: booking}}}
       containers:
         - name: freight
           image: freight:1
-          args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-api=:7280"]
-          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
+          args: [-process=$(POD_NAME), -host=$(HOST_NAME), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-api=:7280"]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}
@@ -82,20 +86,24 @@ spec:
   serviceName: trucks
   replicas: 3
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: {app: trucks}}
   template:
     metadata: {labels: {app: trucks}}
     spec:
-      terminationGracePeriodSeconds: 120
+      terminationGracePeriodSeconds: 330
       topologySpreadConstraints:
-        - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: trucks}}}
+        - {maxSkew: 1, minDomains: 3, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: trucks}}}
       containers:
         - name: freight
           image: freight:1
-          args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs]
-          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
+          args: [-process=$(POD_NAME), -host=$(HOST_NAME), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}
@@ -125,20 +133,24 @@ spec:
   serviceName: payments
   replicas: 3
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: {app: payments}}
   template:
     metadata: {labels: {app: payments}}
     spec:
-      terminationGracePeriodSeconds: 120
+      terminationGracePeriodSeconds: 330
       topologySpreadConstraints:
-        - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: payments}}}
+        - {maxSkew: 1, minDomains: 3, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: payments}}}
       containers:
         - name: freight
           image: freight:1
-          args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-provider=provider:7281"]
-          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
+          args: [-process=$(POD_NAME), -host=$(HOST_NAME), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-provider=provider:7281"]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}
@@ -168,20 +180,24 @@ spec:
   serviceName: docks
   replicas: 3
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: {app: docks}}
   template:
     metadata: {labels: {app: docks}}
     spec:
-      terminationGracePeriodSeconds: 120
+      terminationGracePeriodSeconds: 330
       topologySpreadConstraints:
-        - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: docks}}}
+        - {maxSkew: 1, minDomains: 3, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: DoNotSchedule, labelSelector: {matchLabels: {app: docks}}}
       containers:
         - name: freight
           image: freight:1
-          args: [-process=$(POD), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs]
-          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
-          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}}
+          args: [-process=$(POD_NAME), -host=$(HOST_NAME), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
+          readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}
           volumeMounts: [{name: data, mountPath: /data}, {name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
       volumes:
         - {name: directory, configMap: {name: freight-directory}}
@@ -189,6 +205,28 @@ spec:
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 10Gi}}}
+---
+# The callkernel command runs here, where it can resolve and reach the pods.
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: callkernel-operator}
+spec:
+  selector: {matchLabels: {app: callkernel-operator}}
+  template:
+    metadata: {labels: {app: callkernel-operator}}
+    spec:
+      containers:
+        - name: callkernel
+          image: freight:1
+          command: [callkernel, ui, --port, "8080"]
+          env:
+            - {name: CALLKERNEL_DIRECTORY, value: /etc/freight/directory.yaml}
+            - {name: CALLKERNEL_CA, value: /etc/certs/ca.crt}
+            - {name: CALLKERNEL_CERT, value: /etc/certs/tls.crt}
+          volumeMounts: [{name: directory, mountPath: /etc/freight}, {name: certs, mountPath: /etc/certs}]
+      volumes:
+        - {name: directory, configMap: {name: freight-directory}}
+        - {name: certs, secret: {secretName: operator-certs}}
 ---
 # The stand-in for the payment provider keeps its ledger only as long as its pod.
 apiVersion: v1

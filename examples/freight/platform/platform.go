@@ -21,7 +21,7 @@ import (
 )
 
 // shutdownTimeout is below the grace period of the Kubernetes manifest.
-const shutdownTimeout = 100 * time.Second
+const shutdownTimeout = 320 * time.Second
 
 // Addresses holds the HOST:PORT of the HTTP servers.
 type Addresses struct{ BookingAPI, Provider string }
