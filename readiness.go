@@ -4,7 +4,7 @@ package callkernel
 //
 // It returns [ErrNotReady], with the reason, until this node votes with current data in every group that is placed on it. After
 // a start, it also waits until every instance runs and has all of its copies. While an instance runs nowhere, one node of the
-// service keeps returning the error, so that a rollout stops and a load balancer keeps the other nodes.
+// service keeps returning the error, so that a load balancer keeps the other nodes. A rollout must therefore check all of them.
 func (n *Node) CheckReady() error { return n.runtime.CheckReady() }
 
 // CheckReady is [Node.CheckReady] for the kernel's node. A kernel from [Open] is not ready before [Kernel.Start].

@@ -110,8 +110,8 @@ type cluster struct {
 	deletedOrdinals []int
 	// unschedulableOrdinals has the pods whose host is down.
 	unschedulableOrdinals []int
-	// reportsAllReady stands for readiness probes that have not noticed a failure yet.
-	reportsAllReady bool
+	// staleReadiness has the pods whose readiness probe has not noticed a change yet.
+	staleReadiness map[int]bool
 	// killsPods stands for a grace period that ends before Shutdown has moved any replica.
 	killsPods bool
 }
@@ -348,7 +348,7 @@ func (c *cluster) describePods() (items []object) {
 			metadata["deletionTimestamp"] = "2030-01-01T00:00:00Z"
 		}
 		readiness := "False"
-		if c.reportsAllReady || probeReadiness(c.specs[ordinal]) {
+		if isReady, isStale := c.staleReadiness[ordinal]; isReady || !isStale && probeReadiness(c.specs[ordinal]) {
 			readiness = "True"
 		}
 		items = append(items, object{"metadata": metadata, "status": object{"conditions": []object{{"type": "Ready", "status": readiness}}}})

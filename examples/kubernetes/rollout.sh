@@ -64,8 +64,11 @@ def explain_missing_copies($stopping_pod):
 | [$pods[] | select(is_ready | not).metadata.name] as $unready
 | [$pods[] | select(.metadata.labels["controller-revision-hash"] != $set.status.updateRevision).metadata.name] as $outdated
 | (if $desired_pod_count < $pod_count then [$pods[0].metadata.name] else $outdated end) as $pending
-# While a pod is not ready, no ready one stops. So a faulty release stays on one pod, and its correction replaces that first.
-| (if $unready == [] then $pending else $pending - ($pending - $unready) end) as $candidates
+| [$instances[]?.replica.members[]? | select(.responding).node] as $responding
+# Pods that are not ready go first. If one of them stays, only pods that are down may go, so that a faulty release cannot spread.
+| (if $unready == [] then $pending
+	elif $unready - $pending == [] then $unready
+	else [$unready[] | select(IN($pending[]))] - $responding end) as $candidates
 | [$candidates[] | . as $pod | {$pod, reason: [$instances[]? | explain_missing_copies($pod)][0]}] as $checks
 | if $set.spec.updateStrategy.type != "OnDelete" then "fail set updateStrategy.type to OnDelete, or Kubernetes deletes pods too"
 elif $desired_pod_count < $pod_count and $desired_pod_count < $desired_copies then

@@ -100,7 +100,7 @@ func TestRolloutCountsCopiesWhileReadinessIsStale(t *testing.T) {
 	c := startCluster(t)
 	c.update(func() {
 		c.killContainer(0)
-		c.updateRevision, c.reportsAllReady = "v2", true
+		c.updateRevision, c.staleReadiness = "v2", map[int]bool{0: true, 1: true, 2: true}
 		c.pods[0].revision = "v2"
 	})
 	c.chargeEachInstance()
@@ -115,10 +115,14 @@ func TestRolloutWaitsForPodThatIsBeingEvicted(t *testing.T) {
 
 func TestFaultyReleaseStaysOnOnePodUntilItIsCorrected(t *testing.T) {
 	c := startCluster(t)
+	c.requireSuccess(nil, "-r", "4")
 	c.update(func() { c.updateRevision = brokenRevision })
-	c.interruptAfterDeletion(2)
-	c.requireRefusal(`error: after 3 s, pod payments-2 is not ready`)
-	c.update(func() { c.updateRevision = "v3" })
+	c.interruptAfterDeletion(3)
+	// The other pods have all copies. One of them can have reported a missing copy until now.
+	c.update(func() { c.staleReadiness = map[int]bool{0: false} })
+	c.requireRefusal(`error: after 3 s, pod payments-3 is not ready`)
+	c.update(func() { c.updateRevision, c.staleReadiness = "v3", nil })
+	c.interruptAfterDeletion(3)
 	c.requireSuccess([]int{2, 1, 0})
 }
 
