@@ -5,4 +5,6 @@
 - **Cause:** `PATH-current-lock` outlasted the rollback, and 0579392 never locks it.
 - **Fix:** A clean close removes the file. After a crash and a rollback it remains, and the error of `backup` says to delete it.
 - **Rejected:** Testing `PATH-lock` to tell a running 0579392 from a crashed node. That test could fail the start of a node with `database_locked`.
-- **Tests:** `TestBackupDoesNotWaitForReplicaOfEarlierRelease` and `testdata/bugs/sectors/backup-refuses-rolled-back-node`, which was seen failing without the fix.
+- **Replaced:** `backup` no longer copies a stopped replica, and cannot tell one from a replica of 0579392, which [no longer runs beside this release](../mixed-versions.md).
+  It refuses both, and names `--allow-stale`. A node of 0579392 is backed up with the command of its own release.
+- **Test:** `testdata/bugs/sectors/backup-refuses-rolled-back-node` asserts that.
