@@ -22,7 +22,7 @@ func (r *initRequest) checkStoredShards(ctx context.Context) error {
 	members := slices.DeleteFunc(slices.Clone(r.instances), func(target adminapi.Target) bool { return target.Service != r.service.Name })
 	for _, reply := range adminapi.Broadcast(members, func(target adminapi.Target) (base.Stats, error) { return target.Inspector.GetStats(ctx) }) {
 		if reply.Error != nil || reply.Result.Mode == base.ModeWaiting {
-			return base.Errorf(adminapi.CodeUnreachable, `instance %s does not report its shards. Follow "callkernel status" before the upgrade`, reply.Instance)
+			return base.Errorf(adminapi.CodeUnreachable, `instance %s does not report its shards; see "callkernel status"`, reply.Instance)
 		}
 		if problem := findUnfinishedMove(r.snapshot, r.service.Name, reply.Instance, &reply.Result); problem != "" {
 			return newExitError(exitUnhealthy, "instance %s: %s. After this command a shard never changes its instance. So first give every node "+

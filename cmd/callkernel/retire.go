@@ -132,7 +132,9 @@ func (s *session) checkNotRunning(ctx context.Context, name string) error {
 func (s *session) checkNoReplica(ctx context.Context, name string) error {
 	// The nodes of a lost instance need not answer, or be listed.
 	target, isListed := s.known.GetTarget(name)
-	services := slices.DeleteFunc(slices.Clone(s.knownServices), func(service adminapi.Service) bool { return isListed && service.Name != target.Service })
+	services := slices.DeleteFunc(slices.Clone(s.knownServices), func(service adminapi.Service) bool {
+		return isListed && service.Name != target.Service
+	})
 	replicas := adminapi.GroupReplicas(new(adminapi.Monitor).ListNodes(ctx, services...))[name]
 	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasData }); index >= 0 {
 		return newExitError(exitFailure, "node %s has a replica of instance %s, so that is not lost; continue from it with 'callkernel force' or "+

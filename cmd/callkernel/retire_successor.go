@@ -42,7 +42,8 @@ func (f *retireFlags) createSuccessor(ctx context.Context, s *session, lost admi
 		s.printNotice("For an empty successor of %s, start its node with an empty disk and repeat this command.", lost.Name)
 		return 0, nil
 	}
-	result, err := nodes[index].Controller.CreateSuccessor(ctx, adminapi.SuccessorRequest{Instance: lost.Name, Incarnations: incarnations, Timeout: f.wait})
+	request := adminapi.SuccessorRequest{Instance: lost.Name, Incarnations: incarnations, Timeout: f.wait}
+	result, err := nodes[index].Controller.CreateSuccessor(ctx, request)
 	if errors.Is(err, adminapi.ErrUnknownRoute) {
 		s.printNotice("Node %s runs release b445def9. For a successor of %s, restart it with an empty database file.", nodes[index].Node, lost.Name)
 		return 0, nil

@@ -209,7 +209,8 @@ func (s *Snapshot) CheckRemovable(instance string) error {
 	if cause == nil {
 		return nil
 	}
-	return base.Errorf(base.CodeInvalidArgument, "%w. To remove the whole service, drain each instance with --abandon-service (Kernel.ForceDrain)", cause)
+	return base.Errorf(base.CodeInvalidArgument,
+		"%w. To remove the whole service, drain each instance with --abandon-service (Kernel.ForceDrain)", cause)
 }
 
 // checkRemovable returns an error unless a drain can remove the instance name from its service.

@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func getLockedGeneration(t *testing.T, content []byte, instance string) uint16 {
@@ -120,4 +122,21 @@ func TestRecoveryRaisesGenerationWithoutNewLock(t *testing.T) {
 	s.abortNodes(2)
 	s.startNodes(1)
 	s.waitForReplicaProblem("ledger-1", "has given the instance generation 1", 1)
+}
+
+func TestRecoveryThatReachesNoPeerNeedsForce(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 1, callkernel.Service{Replicas: 1})
+	s.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
+	s.publishNodes(0)
+	s.startNodes(0)
+	s.replaceDiskWithFile(0, "ledger-0", s.backUpRow("ledger-0"))
+	config := callkernel.Config{
+		Instance: "ledger-0", Path: s.getDatabasePath(0, "ledger-0"), Directory: s.directory, Insecure: true, Logger: s.configs[0].Logger,
+	}
+	_, err := callkernel.Recover(s.ctx, config, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond})
+	require.ErrorIs(t, err, base.ErrNoPeerAnswered)
+	report, err := callkernel.Recover(s.ctx, config, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond, Force: true})
+	require.NoError(t, err)
+	require.Len(t, report.UnreachablePeers, 1)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -39,9 +40,7 @@ func (n *Node) loadLayout() error {
 	self, snapshot := n.options.Self, n.applyOwnLock(n.locks.getSource())
 	if lock := snapshot.GetLock(self.Service); lock != nil && n.getLock() == nil {
 		locks := directory.Locks{self.Service: {Lock: lock}}
-		for service, state := range n.options.GetDirectory().GetLocks() {
-			locks[service] = state
-		}
+		maps.Copy(locks, n.options.GetDirectory().GetLocks())
 		n.locks.setLocks(locks)
 	}
 	service, _ := snapshot.GetService(self.Service)

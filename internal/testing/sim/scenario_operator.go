@@ -94,9 +94,6 @@ func (s *simulation) runRandomProcedures(candidates []procedure) (*orchestrator,
 	o.changesAddresses = trucks.DNS != "" && random.IntN(2) == 0
 	for range world.DrawElement(random, 1, 2, 2, 3) {
 		applicable := slices.DeleteFunc(slices.Clone(candidates), func(p procedure) bool { return p.isApplicable != nil && !p.isApplicable(o) })
-		if len(applicable) == 0 {
-			break
-		}
 		selected := world.DrawElement(random, applicable...)
 		if err := o.runProcedure(selected); err != nil {
 			return nil, fmt.Errorf("%s: %w", selected.name, err)

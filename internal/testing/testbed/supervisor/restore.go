@@ -208,6 +208,9 @@ func (m *member) recoverInstance(ctx context.Context) error {
 	for {
 		m.runLocked(func() { m.ledger.RecoverCommands++ })
 		result, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{})
+		if errors.Is(err, base.ErrNoPeerAnswered) {
+			continue
+		}
 		if err != nil && callkernel.GetCode(err) != callkernel.CodeUnaccounted { // The checker finds every lost effect.
 			return err
 		}
