@@ -29,12 +29,13 @@ A pause of a method or service fits as another selector in `record.Hold.Selects`
 ## Wrong guesses
 
 - The first version refused whenever an instance did not answer a filter's search. `operator/repeated-cancel-stops-refund` showed the usual incident: the callee is down, and the operator cancels a booking.
-  The command now refuses only if a selected call was made by a handler that is not selected.
+  The second refused only if a selected call was made by a handler that is not selected. A model tester then gave a handler of a silent caller the cancel of a call to which no record linked it.
+  So the command also asks the callees for open runs of each silent instance.
 - Held runs leave the callee's queue, so a backlog seemed certain to flow into its memory. Calls keep their credit until they start: of 100,000 calls, at most 1,089 were bound at their cancel, against 129 before.
 
 ## Limits
 
-- A handler whose own call is on an instance that cannot be searched is not selected, and so not held. If no record links it to a selected call, it gets that cancel as an error. The command exits with 3.
+- A call on an instance that cannot be searched is not held if its callee is silent too, or if it starts later. Its handler can get the cancel of a selected call as an error. The command exits with 3.
 - A callee finds a run that waits on disk by the id that the caller knew at the search. A run that starts and is evicted between the search and the first hold is held, but its children and its `DisableCancel` are not reported.
 - A command that dies must be repeated within 24 hours.
 

@@ -104,7 +104,7 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 		})
 		return calls, err
 	})
-	plan := &cancelPlan{session: s, listingFailures: adminapi.ListFailures(replies)}
+	plan := &cancelPlan{session: s, listingFailures: adminapi.ListFailures(replies), methodFilter: filter.Method}
 	for _, reply := range replies {
 		plan.calls = append(plan.calls, reply.Result...)
 	}

@@ -163,7 +163,7 @@ func TestCancelByFilterSparesChildWhoseParentCannotBeListed(t *testing.T) {
 	d.stopNode(d.web)
 	require.Contains(t, d.runCLI(exitUnreachable, "cancel", "--routing-key=selected", "--yes").stderr, "nothing was cancelled")
 	require.False(t, d.booking.GetStatus(chargeID).CancelRequested)
-	d.runCLI(exitUnreachable, "cancel", "--routing-key=other", "--yes")
+	d.runCLI(exitUnreachable, "cancel", "--routing-key=other", "--method=payments.charge", "--yes")
 	require.Equal(t, callkernel.StateCancelled, d.booking.GetStatus(rootID).State)
 }
 
@@ -226,4 +226,26 @@ func TestCancelledRunOfEarlierFormatHasUnknownSteps(t *testing.T) {
 	d.waitForOutput(`runs the step "send-receipt"`, "calls", "show", id.String())
 	d.runCLI(0, "cancel", id.String())
 	require.Contains(t, d.getTrace(id).Diagnosis, "the outside work of payments.capture is unknown")
+}
+
+func TestCancelByFilterSparesCallOfUnlinkedHandlerThatCannotBeListed(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "web-1", "booking-1", "payments-1")
+	d.web, d.booking, d.payments = d.Nodes[0], d.Nodes[1], d.Nodes[2]
+	d.payments.Register = func(k *callkernel.Kernel) {
+		d.registerHandlers(k)
+		watchMethod.Handle(k, func(ctx context.Context, run *callkernel.Run, id callkernel.CallID) (callkernel.CommitFunc[string], error) {
+			err := run.ReportProgress(ctx, "waiting")
+			_, _ = chargeMethod.Wait(ctx, k, id)
+			return func(context.Context, *callkernel.Tx) (string, error) { return "invoice", nil }, err
+		})
+	}
+	d.Start()
+	chargeID := kerneltest.Call(d.payments, chargeMethod, "ok", callkernel.WithDelay(time.Hour))
+	d.web.WaitForStatus(kerneltest.Call(d.web, watchMethod, chargeID), func(status callkernel.Status) bool { return status.Progress != "" })
+	d.stopNode(d.web)
+	require.Regexp(t, `(?s)nothing was cancelled.*web-1.*--force`, d.runCLI(exitUnreachable, "cancel", "--method=*", "--yes").stderr)
+	require.False(t, d.payments.GetStatus(chargeID).CancelRequested)
+	d.runCLI(exitUnreachable, "cancel", "--method=payments.charge", "--yes")
+	require.Equal(t, callkernel.StateCancelled, d.payments.GetStatus(chargeID).State, "the handler cannot match this filter")
 }

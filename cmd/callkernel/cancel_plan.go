@@ -46,6 +46,8 @@ type cancelPlan struct {
 	calls []*selectedCall
 	// listingFailures names the instances whose calls may match the filter without being in calls.
 	listingFailures, requestFailures []adminapi.Failure
+	// methodFilter is Filter.Method of that filter.
+	methodFilter string
 	// outcomeTimeout bounds the wait for the outcomes of all requests.
 	outcomeTimeout time.Duration
 }
@@ -53,8 +55,10 @@ type cancelPlan struct {
 // cancelCalls gives each call an outcome, unless its instance is among requestFailures. After an error, it has cancelled nothing.
 func (p *cancelPlan) cancelCalls(ctx context.Context, isForced bool) error {
 	open := slices.DeleteFunc(slices.Clone(p.calls), func(call *selectedCall) bool { return !call.isOpen })
-	if err := p.checkMakersListed(open); err != nil && !isForced {
-		return err
+	if len(open) > 0 && !isForced {
+		if err := cmp.Or(p.checkMakersListed(open), p.checkUnlistedRuns(ctx)); err != nil {
+			return err
+		}
 	}
 	if len(open) < 2 {
 		p.sendRequests(ctx)
@@ -90,6 +94,30 @@ func (p *cancelPlan) checkMakersListed(open []*selectedCall) error {
 		if failure := p.listingFailures[0]; !call.makerID.IsZero() && !isSelected[call.makerID] {
 			return newExitError(getExitCode(failure.Error), "nothing was cancelled, because call %s, whose handler has made the selected call %s, "+
 				"may match on an instance that has not answered; %s: %v\n%s", call.makerID, call.CallID, failure.Instance, failure.Error, forcedCancelAdvice)
+		}
+	}
+	return nil
+}
+
+// checkUnlistedRuns refuses the command while a callee has an open run that may match the filter, and whose caller has not answered.
+// Its handler would not be held, and can wait for a selected call to which no record links it.
+func (p *cancelPlan) checkUnlistedRuns(ctx context.Context) error {
+	callees := slices.DeleteFunc(slices.Clone(p.known), func(callee adminapi.Target) bool { return hasFailure(p.listingFailures, callee.Name) })
+	for _, failure := range p.listingFailures {
+		filter := adminapi.Filter{Kinds: []adminapi.Kind{adminapi.KindRun}, States: adminapi.OpenStates, Method: p.methodFilter, Peer: failure.Instance}
+		for _, reply := range adminapi.Broadcast(callees, func(callee adminapi.Target) (id base.CallID, _ error) {
+			err := visitRecords(ctx, callee, filter, func(run adminapi.Record) {
+				if !run.IsCompensation {
+					id = run.CallID
+				}
+			})
+			return id, err
+		}) {
+			if !reply.Result.IsZero() {
+				return newExitError(getExitCode(failure.Error), "nothing was cancelled, because call %s, which %s runs, may match on an instance "+
+					"that has not answered; %s: %v\nA --method that excludes that call avoids this. %s",
+					reply.Result, reply.Instance, failure.Instance, failure.Error, forcedCancelAdvice)
+			}
 		}
 	}
 	return nil
