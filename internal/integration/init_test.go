@@ -204,9 +204,9 @@ func (s *ledgerService) recoverInstances() {
 				require.True(s.t, isRecovered[k.Instance().Name], k.Instance().Name)
 			}
 			for _, replica := range node.GetStats().Replicas {
-				if !isRecovered[replica.Instance] && strings.Contains(replica.Problem, "callkernel recover") {
-					_, err := node.RecoverInstance(s.ctx, replica.Instance, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond})
-					isRecovered[replica.Instance] = err == nil || errors.Is(err, callkernel.ErrUnaccounted)
+				if strings.Contains(replica.Problem, "callkernel recover") { // A peer that the recovery has not reached fences it again.
+					_, err := node.RecoverInstance(s.ctx, replica.Instance, callkernel.RecoverOptions{Timeout: 500 * time.Millisecond})
+					isRecovered[replica.Instance] = isRecovered[replica.Instance] || err == nil || errors.Is(err, callkernel.ErrUnaccounted)
 				}
 			}
 		}
