@@ -394,7 +394,12 @@ func TestDevelopmentNeedsNoInitAndRefusesDrawnIDs(t *testing.T) {
 		s.waitForKernels()
 		s.abortNodes(all...)
 		s.setDevelopment(true)
+		emptyConfig := s.configs[0]
+		emptyConfig.DataDirectory = t.TempDir()
+		_, err = callkernel.OpenNode(s.ctx, emptyConfig)
+		require.ErrorContains(t, err, "the directory has the lock of service ledger")
+		s.useNewDirectory()
 		_, err = callkernel.OpenNode(s.ctx, s.configs[0])
-		require.ErrorContains(t, err, "Development must not be set")
+		require.ErrorContains(t, err, "belongs to service ledger with id")
 	})
 }

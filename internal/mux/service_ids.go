@@ -52,6 +52,9 @@ func (m *Mux) CheckLocks() {
 }
 
 func (m *Mux) noteServiceID(l *link) {
+	if _, isListed := m.options.GetDirectory().GetService(l.service); isListed && m.checkLock(l) != nil {
+		m.unlockedServices[l.service] = true
+	}
 	if l.service != m.options.Service && l.deployment != 0 && l.deployment == m.findLockedID(l.service) && m.metIDs[l.service] != l.deployment {
 		if m.metIDs[l.service] = l.deployment; m.options.NoteService != nil {
 			m.options.NoteService()
@@ -66,17 +69,15 @@ func (m *Mux) HasMetService(service string, id directory.ServiceID) bool {
 	return m.metIDs[service] == uint64(id)
 }
 
-// ListUnlockedServices returns the sorted services whose connected nodes get no stream for lack of a lock.
+// ListUnlockedServices returns the sorted services of the directory that have no lock, although one of their nodes has connected.
 func (m *Mux) ListUnlockedServices() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isUnlocked := map[string]bool{}
-	for _, l := range m.openLinks {
-		if m.checkLock(l) != nil {
-			isUnlocked[l.service] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(isUnlocked))
+	maps.DeleteFunc(m.unlockedServices, func(service string, _ bool) bool {
+		_, isListed := m.options.GetDirectory().GetService(service)
+		return !isListed || m.findLockedID(service) != 0
+	})
+	return slices.Sorted(maps.Keys(m.unlockedServices))
 }
 
 // ServiceProbe asks a few nodes of each other service which id their locks have for this one. Mux.mutex guards it.

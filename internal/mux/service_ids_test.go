@@ -80,6 +80,7 @@ func TestStreamNeedsTheLockOfThePeer(t *testing.T) {
 					conn.Send([]byte("\x01"))
 				}
 				f.Sleep(100 * time.Millisecond)
+				assert.Equal(t, name == "missing", len(node.ListUnlockedServices()) == 1, "%s, isPeerDialing=%t", name, isPeerDialing)
 				assert.Equal(t, test.connects, len(events.conns) == 1, "%s, isPeerDialing=%t", name, isPeerDialing)
 				assert.Equal(t, test.connects, len(events.frames)+len(peerEvents.frames) == 1, "%s, isPeerDialing=%t", name, isPeerDialing)
 			})

@@ -150,10 +150,15 @@ func (n *Node) loadLocks() error {
 	return nil
 }
 
-// checkDevelopmentMode refuses a disk that was written with the other value of IsDevelopment. Recover takes either.
+// checkDevelopmentMode refuses a disk that was written with the other value of IsDevelopment, which Recover accepts. It also refuses
+// IsDevelopment beside a lock, since the service would start empty despite that.
 func (n *Node) checkDevelopmentMode() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if lock := n.locks.getSource().GetLock(n.options.Self.Service); lock != nil && n.options.IsDevelopment {
+		return base.Errorf(base.CodeInvalidArgument, "the directory has the lock of service %s with id %s, so Development must not be set",
+			lock.Service, lock.ID)
+	}
 	id := n.getDiskID()
 	if lock := n.getLock(); id == 0 && lock != nil {
 		id = lock.ID
@@ -303,7 +308,7 @@ func (n *Node) explainLockErrors() string {
 	return ""
 }
 
-// explainUnlockedServices names the connected services of which the node has no lock, or returns "".
+// explainUnlockedServices names the services whose nodes get no stream for lack of a lock, or returns "".
 func (n *Node) explainUnlockedServices() string {
 	services := n.mux.ListUnlockedServices()
 	if len(services) == 0 {

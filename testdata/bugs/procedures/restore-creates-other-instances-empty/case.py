@@ -12,7 +12,7 @@ def restore_instances(instances):
         print_progress(f"recover {instance}: exit code {exit_code};", report["reason"])
 
 def run_restore():
-    start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 3, "instances": 2}})
+    require_init(), start_cluster({"booking": {"node_count": 1, "replicas": 1}, "payments": {"node_count": 3, "instances": 2}})
     instances, names = instances_by_service["payments"], list_nodes("payments")
     send_to_instance("booking-1", "call", method="payments.charge", requests=[{"token": f"t{index}"} for index in range(100)])
     require_value(wait_until(lambda: len(count_effects("payments")) == 100, 10), "the calls are done")
@@ -21,7 +21,7 @@ def run_restore():
         execute_cli("backup", "--database", find_leader(instance).get_database_path(instance), instance + ".db").check_returncode()
     destroy_nodes(names)
     require_value(start_nodes(names), "the nodes start empty")
-    require_value(wait_until(lambda: "not created again" in execute_cli("status").stdout, 10), "the nodes wait for a restore")
+    require_value(wait_until(lambda: "restore the backups" in execute_cli("status").stdout, 10), "the nodes wait for a restore")
     # Trigger: the second backup is copied after the first restore.
     for batch in [instances] if IS_CONTROL else [instances[:1], instances[1:]]:
         restore_instances(batch)

@@ -5,7 +5,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -57,7 +56,10 @@ func main() {
 	}
 	const lock = "{version: 1, service: payments, instances: [{name: payments-1, shards: 0-1023}], schedule_owner: payments-1, id: 00000000000000ab}"
 	services := []callkernel.Service{{Name: "payments", Replicas: 1}}
-	if err := errors.Join(directory.ReplaceWithServices(services, directory.ListInstances()...), directory.SetLock([]byte(lock))); err != nil {
+	if directory, err = callkernel.NewDirectoryWithServices(services, directory.ListInstances()...); err == nil {
+		err = directory.SetLock([]byte(lock))
+	}
+	if err != nil {
 		log.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
