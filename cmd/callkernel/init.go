@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -142,6 +143,11 @@ func (f *initFlags) initService(ctx context.Context, s *session, snapshot *direc
 	lock, err := request.obtainLock(ctx)
 	if lock == nil {
 		return result, err
+	}
+	names := snapshot.WithLocks(directory.Locks{name: {Lock: lock}}).ListServiceNames(name)
+	if missing := slices.DeleteFunc(slices.Clone(names), lock.HasInstance); len(missing) > 0 {
+		return result, fmt.Errorf("it has id %s, but the directory of its nodes lacks %s. Reload the directory on every node, and repeat the command",
+			lock.ID, strings.Join(missing, ", "))
 	}
 	result.ID, result.Lock, result.isLockChanged = lock.ID.String(), string(lock.Marshal()), !lock.Equals(previous)
 	result.IsCreated = !slices.Contains(request.knownIDs, result.ID) && (previous == nil || previous.ID != lock.ID) && !request.isAdopted

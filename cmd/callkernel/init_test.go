@@ -89,6 +89,11 @@ func TestInitCreatesServicesOnce(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf("Service payments exists with id %s.\n", lock.ID), d.runCLI(0, "init", "payments").stdout)
 	assert.Contains(t, d.runCLI(exitUsage, "init", "payments", "--replace", lock.ID.String()).stderr, "these nodes hold replicas of it: payments-1")
 
+	content, err := os.ReadFile(d.getPath("directory.yaml"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(d.getPath("later.yaml"), append(content, "- {name: web-2, service: web, address: '127.0.0.1:0'}\n"...), 0o600))
+	assert.Contains(t, d.runCLI(exitFailure, "init", "web", "--directory", d.getPath("later.yaml")).stderr, "the directory of its nodes lacks web-2")
+
 	stopPayments()
 	require.NoError(t, os.Remove(lockFile))
 	d.openEmptyKernel("payments-1")

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -402,4 +404,54 @@ func TestDevelopmentNeedsNoInitAndRefusesDrawnIDs(t *testing.T) {
 		_, err = callkernel.OpenNode(s.ctx, s.configs[0])
 		require.ErrorContains(t, err, "belongs to service ledger with id")
 	})
+}
+
+func TestRepeatedReplacementReachesNodeThatHasAdoptedTheOldID(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Replicas: 1})
+	s.setDevelopment(false)
+	s.publishNodes(0, 1, 2)
+	s.startNodes(0, 1, 2)
+	oldID := getLockID(t, s.initLedger(0))
+	s.replaceDisks(0, 1, 2)
+	s.abortNodes(2)
+	fullDisk := base.Environment{FileHooks: base.FileHooks{BeforeWrite: func(path string, _ int64, _ int) error {
+		if strings.HasSuffix(path, ".db") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}}
+	var err error
+	s.nodes[2], err = callkernel.OpenNode(base.WithEnvironment(s.ctx, fullDisk), s.configs[2])
+	require.NoError(t, err)
+	initCtx, interruptInit := context.WithCancel(s.ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		_, err := s.nodes[0].InitService(initCtx, callkernel.InitOptions{Replace: oldID})
+		assert.ErrorIs(t, err, context.Canceled)
+	})
+	s.waitUntil("two instances exist", func() bool { return s.countReplicas(hasReplicaData) == 2 })
+	interruptInit()
+	group.Wait()
+
+	s.replaceDisks(2)
+	s.waitUntil("the node has the old id", func() bool { return s.nodes[2].GetStats().Membership.Deployment == oldID })
+	replacement, err := s.nodes[0].InitService(s.ctx, callkernel.InitOptions{Replace: oldID})
+	require.NoError(t, err)
+	require.NoError(t, s.directory.SetLock(replacement))
+	s.recoverInstances()
+}
+
+func TestInitNamesSilentNodeOfAddedInstance(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 2, callkernel.Service{Replicas: 1})
+	s.setDevelopment(false)
+	s.publishNodes(0)
+	s.startNodes(0)
+	s.initLedger(0)
+	s.publishNodes(0, 1)
+	ctx, cancel := context.WithTimeout(s.ctx, 300*time.Millisecond)
+	defer cancel()
+	_, err := s.nodes[0].InitService(ctx, callkernel.InitOptions{})
+	require.ErrorContains(t, err, "have not answered with the same id and settings: ledger-1")
 }

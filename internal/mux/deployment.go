@@ -78,7 +78,7 @@ func (m *Mux) checkDeployment(service string, id uint64) error {
 
 // isUnjoined reports whether l leads to a deployment of the service that this node has not joined.
 func (m *Mux) isUnjoined(l *link) bool {
-	return m.isJoining && l.service == m.options.Service && l.deployment != 0
+	return l.hasOtherID || m.isJoining && l.service == m.options.Service && l.deployment != 0
 }
 
 func (m *Mux) checkJoined(l *link, endpoint *Endpoint) error {

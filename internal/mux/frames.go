@@ -43,11 +43,13 @@ type controlFrame struct {
 	timeoutFactor uint64
 	// health is zero from a release that does not send it.
 	health LinkHealth
-	// usesLocks is false from b445def9, which sends neither of the next two fields.
+	// usesLocks is false from b445def9, which sends none of the next three fields.
 	usesLocks bool
 	// expectedID is the id in the sender's lock of the receiver's service, or 0. hasExpectedID says that the sender knows that service.
 	expectedID    uint64
 	hasExpectedID bool
+	// replacedID is the argument of SetReplacedID.
+	replacedID uint64
 
 	streamID uint64
 	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
@@ -86,6 +88,7 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 		if f.usesLocks = f.usesLocks || c.IsDecoding() && len(c.Buffer()) > 0; f.usesLocks {
 			c.Bool(&f.hasExpectedID)
 			binenc.Uint(c, &f.expectedID)
+			binenc.Uint(c, &f.replacedID)
 		}
 	case kindOpen, kindAccept:
 		binenc.Uint(c, &f.streamID)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -11,7 +12,7 @@ import (
 
 // Each greeting has the id of its sender's service, which the receiver compares with its lock of that service.
 //
-//   - A link with another id is closed.
+//   - A link with another id is closed, unless one end replaces the id of the other. It then carries only reports.
 //   - A link to a service without a lock stays open, so that "init" can read its greeting, but carries no stream and no location.
 //   - A node without an id is accepted. It runs no instance, unless it is a recovery or a single copy of b445def9.
 //   - So is a node of b445def9 whose service has no lock yet.
@@ -36,6 +37,26 @@ func (m *Mux) checkLock(l *link) error {
 		return nil
 	}
 	return fmt.Errorf(`node %q has no lock of service %q; distribute the file that "callkernel init %[2]s" writes`, m.options.Node, l.service)
+}
+
+// SetReplacedID says which id of the service this node asks the others to forget, or 0. An interrupted "init --replace" can leave
+// nodes with both ids, and those with the old one must still receive the next request.
+func (m *Mux) SetReplacedID(id directory.ServiceID) {
+	m.updateFromEndpoint(func(due *events) {
+		if m.replacedID == uint64(id) {
+			return
+		}
+		m.replacedID = uint64(id)
+		for _, l := range m.listOpenLinks() {
+			if l.hasOtherID {
+				m.closeLink(l, net.ErrClosed, due)
+			}
+		}
+	})
+}
+
+func (m *Mux) isReplacement(l *link, greeting controlFrame) bool {
+	return l.service == m.options.Service && (greeting.deployment == m.replacedID || greeting.replacedID == m.deployment)
 }
 
 // CheckLocks follows a change of the directory's locks, and closes the links that contradict them.

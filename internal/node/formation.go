@@ -90,6 +90,7 @@ func (n *Node) followInitRequest() {
 	if own := n.getOwnRequest(); own != nil {
 		state.initializer, state.request = n.options.Self.Name, *own
 	}
+	n.mux.SetReplacedID(state.request.DiscardedID)
 	for _, conn := range n.members.conns {
 		r := &conn.report
 		isCurrent := r.Init != nil && r.Layout == n.layout && r.ProcessID != n.processID && n.getTime()-conn.lastHeard <= responseTimeout

@@ -65,6 +65,10 @@ func (n *Node) InitService(ctx context.Context, options InitOptions) (lock *dire
 	case call.conflict != nil:
 		return nil, call.conflict
 	}
+	var silent []string
+	if n.update(func() { silent = n.members.listSilentTargets() }); len(silent) > 0 {
+		return nil, fmt.Errorf("%w; these nodes have not answered with the same id and settings: %s", err, formatNames(silent))
+	}
 	return nil, fmt.Errorf("%w%s", err, n.describeProblem())
 }
 
@@ -92,6 +96,8 @@ func (n *Node) advanceInit(call *initCall) (*directory.Lock, error) {
 	}
 	if len(request.Instances) > 0 && !call.mayCreateInstances {
 		if call.mayCreateInstances, err = n.checkInstancesAreNew(request.Instances, lock, replacedIDs); !call.mayCreateInstances {
+			// A node with that id answers only after it has discarded it.
+			n.publishRequest(call, initRequest{DiscardedID: request.DiscardedID})
 			return nil, err
 		}
 	}
@@ -229,7 +235,8 @@ func (n *Node) checkInstancesAreNew(names []string, lock *directory.Lock, replac
 			`Run "callkernel init %[3]s" with that lock file`, formatNames(names), members[laterIndex].report.Node, service, n.options.Self.Name)
 	case len(n.record.Instances) == 0:
 		return false, base.Errorf(base.CodeWrongDatabase, "%s may have existed, because no node has a disk of service %s that could show it. Start its "+
-			`nodes with their disks. If all are lost, restore the backups, or run "callkernel init %[2]s --replace %[3]s"`, formatNames(names), service, lock.ID)
+			`nodes with their disks. If all are lost, restore the backups, or run "callkernel init %[2]s --replace %[3]s"`,
+			formatNames(names), service, lock.ID)
 	}
 	return true, nil
 }
