@@ -14,8 +14,7 @@ var lockMutations = []mutation{
 		`expected = m.findLockedID(service)`, `expected = 0`},
 	// A missing or wrong file changes nothing on a node that has accepted a lock.
 	{"accepted_locks_are_not_loaded", "node", "loadLocks",
-		`service := n.options.Self.Service`, `service := n.options.Self.Service
-		stored.Services = nil`},
+		`n.locks.stored = stored`, `stored.Services = nil`},
 	{"foreign_lock_replaces_accepted", "node", "mergeLock",
 		`case !isInUse:`, `case !isInUse || !isOwn:`},
 	// init never creates what has existed.

@@ -2,13 +2,9 @@ package main
 
 // recordMutations break the safety rules of the membership record. Tests of package integration detect them.
 var recordMutations = []scriptedMutation{
-	// A service forms once.
-	{"TestServiceThatAPeerKnowsIsNotFormedAgain", mutation{"formation_ignores_witness", "node", "isNewToOtherServices",
-		`state.witness == "" &&`, ``}},
+	// An instance is created once.
 	{"TestListedInstanceIsNotCreatedAgainWithoutARestore", mutation{"recorded_instance_is_created_again", "node", "mayCreateOwnGroup",
-		`!n.record.HasInstance(self)`, `true`}},
-	{"TestNewNodesDoNotFormAServiceWhenTheOldLinesAreRemovedTooEarly", mutation{"formation_ignores_removed_nodes", "node", "awaitsNodes",
-		`len(n.listUnheardRemovedNodes()) > 0`, `false`}},
+		`n.isNewInstance(self)`, `true`}},
 	// No sole voter leads while the replica count is above 1.
 	{"TestDiskImageFromBeforeReplicationNeverLeadsAlone", mutation{"sole_voter_leads_alone", "replication", "mayLeadAlone",
 		`getMajority(placement.ReplicaCount)`, `1`}},
