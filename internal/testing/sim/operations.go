@@ -139,6 +139,8 @@ func (s *simulation) publishRemoval(ctx context.Context, kernel *callkernel.Kern
 	lock, err := kernel.RemoveInstance(ctx)
 	if err != nil {
 		return fmt.Errorf("remove %s: %w", kernel.Instance().Name, err)
+	} else if lock == nil { // It is the only instance of its service.
+		return nil
 	}
 	return s.PublishLock(lock)
 }

@@ -101,7 +101,7 @@ func TestFenceStoresNoRunOfItsRolledBackTransaction(t *testing.T) {
 		informed.Process.Pause()
 		require.NoError(t, o.restoreInPlace(source))
 		o.clearObjectors()
-		s.caller = s.addPeer("booking")
+		s.caller = s.addPeer("gateway")
 		s.callee.forceConfirmation()
 		s.requireStateAfter(20*time.Millisecond, s.commitCall(shortPlan), callkernel.StateDone)
 
@@ -158,6 +158,13 @@ func TestRevisionsIncreaseAlthoughNoPeerKnowsTheEarlierRecovery(t *testing.T) {
 	})
 }
 
+// createSuccessor gives a retired instance, whose node is starting on an empty disk, a new database.
+func (s *script) createSuccessor(retired *node, incarnation string) {
+	s.Sleep(5 * time.Second)
+	_, err := retired.Process.Kernel.CreateSuccessor(retired.Process.Context(), retired.Name, incarnation)
+	require.NoError(s.t, err)
+}
+
 func TestRunReleasedByRetirementIsNotResentToSuccessor(t *testing.T) {
 	// The workload's long methods have an abort hook, which keeps a run until its attempt returns.
 	method := callkernel.NewMethod[int, int]("payments", "slow", callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1}))
@@ -184,9 +191,7 @@ func TestRunReleasedByRetirementIsNotResentToSuccessor(t *testing.T) {
 		_, err = s.callee.Process.Kernel.RetirePeer(s.callee.Process.Context(), s.caller.Name)
 		require.NoError(t, err)
 		endOutage()
-		s.Sleep(5 * time.Second)
-		_, err = s.caller.Process.Kernel.CreateSuccessor(s.caller.Process.Context(), s.caller.Name, lost.Incarnation)
-		require.NoError(t, err)
+		s.createSuccessor(s.caller, lost.Incarnation)
 		s.Sleep(2 * time.Minute) // The attempt that timed out returns, which touches its run.
 		require.EqualValues(t, 1, s.GetCounter("attempt_timed_out"))
 		require.Zero(t, s.GetCounter("status_resent"))
@@ -219,20 +224,27 @@ func TestRetirementDuringQuarantineEndsIt(t *testing.T) {
 func TestSuccessorOfRetiredPeerMustAnswerCopyAndRecovery(t *testing.T) {
 	runLossScript(t, func(s *script, o *operator) {
 		s.requireStateAfter(time.Minute, s.commitCall(shortPlan), callkernel.StateDone)
+		lost, err := s.callee.GetStats()
+		require.NoError(t, err)
 		endOutage := s.callee.BeginOutage()
 		require.NoError(t, o.emptyDisk(&backup{target: s.callee}))
+		s.callee.Disk.RestoreSnapshot(nil)
 		s.Sleep(time.Minute)
-		_, err := s.caller.Process.Kernel.RetirePeer(s.caller.Process.Context(), s.callee.Name)
+		_, err = s.caller.Process.Kernel.RetirePeer(s.caller.Process.Context(), s.callee.Name)
 		require.NoError(t, err)
 		id := s.commitCall(shortPlan)
 		source := s.takeBackup(o, s.caller)
 		endOutage()
+		s.createSuccessor(s.callee, lost.Incarnation)
 		s.requireStateAfter(time.Minute, id, callkernel.StateDone)
 
 		// Only the successor knows that the call, which is unbound in the backup, has taken effect.
-		s.callee.Stop()
+		endOutage = s.caller.BeginOutage()
 		require.NoError(t, o.restoreAsCopy(source))
 		s.addPeer("payments")
+		s.callee.Stop()
+		s.Sleep(time.Minute)
+		endOutage()
 		s.Sleep(time.Minute)
 		s.assertMode(s.caller, callkernel.ModeQuarantined)
 		o.requestRecovery(s.caller)

@@ -120,7 +120,7 @@ func TestDrainWaitsForCallerWhoseHandshakeWasNotStored(t *testing.T) {
 
 		remaining.deployRelease(true)
 		s.Sleep(5 * time.Second)
-		require.NoError(t, s.callee.Process.Kernel.Drain(s.callee.Process.Context()))
+		require.NoError(t, s.callee.drainKernel())
 		s.removeNode(s.callee)
 		s.caller.Start()
 		s.requireStateAfter(time.Minute, id, callkernel.StateDone)
@@ -160,7 +160,7 @@ func TestCrashAfterDrainOfCallerRestoresNoRun(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.caller = s.addPeer("booking")
 		s.requireStateAfter(100*time.Millisecond, s.commitCall(shortPlan), callkernel.StateDone)
-		require.NoError(t, s.caller.Process.Kernel.Drain(s.caller.Process.Context()))
+		require.NoError(t, s.caller.drainKernel())
 		s.callee.Kill()
 		s.removeNode(s.caller)
 	})
