@@ -120,7 +120,7 @@ func TestRecoveryFailsAfterLossOfItsMajority(t *testing.T) {
 			}
 		})
 		err = f.runOnNode(leader, func(ctx context.Context, node *callkernel.Node) error {
-			_, err := node.RecoverInstance(ctx, soleInstance, callkernel.RecoverOptions{})
+			_, err := node.RecoverInstance(ctx, soleInstance, callkernel.RecoverOptions{Force: true}) // No peer answers.
 			return err
 		})
 		if !strings.Contains(fmt.Sprint(err), "its recovery is incomplete") {

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/directory"
+)
+
+func TestLockSeedsPassAndRepeat(t *testing.T) {
+	seedCount := uint64(6)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := range seedCount {
+		result := locksScenario.RunSeed(seed, nil)
+		require.Empty(t, result.Failure)
+		require.Equal(t, result, locksScenario.RunSeed(seed, nil))
+	}
+}
+
+func TestInitThroughOutdatedLockCreatesNothingOnEmptyDisks(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isStale       bool
+		outdatedCount int
+		expectedError string
+	}{
+		"one missing": {false, 1, "has a later lock of service trucks than node trucks-1"},
+		"one stale":   {true, 1, "has a later lock of service trucks than node trucks-1"},
+		"all stale":   {true, 4, "trucks-4 may have existed, because no node has a disk of service trucks"},
+	} {
+		assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks"}, 3, func(o *orchestrator) error {
+			o.HasManualInit = true
+			if err := cmp.Or(o.addInstance(), o.waitForAllCopies()); err != nil {
+				return err
+			}
+			o.monitor.isStopped = true
+			var outdated *directory.Lock
+			if testCase.isStale {
+				outdated = o.firstLock
+			}
+			for index, m := range o.machines {
+				m.Kill()
+				if m.Disk.RestoreSnapshot(nil); index < testCase.outdatedCount {
+					m.OverrideLock(m.Service, outdated)
+				}
+			}
+			o.forbidKernels("all disks are empty", o.machines...)
+			o.Sleep(5 * time.Second)
+			_, err := o.fetchLock(o.machines[0], callkernel.InitOptions{}, initTimeout)
+			return cmp.Or(checkErrorContains(err, testCase.expectedError), o.checkHoldsNoDatabase(o.machines...))
+		}), name)
+	}
+}
+
+// The monitor requires commits of each instance throughout.
+func TestLockOfAddedInstanceStopsNoNodeWithEarlierDirectory(t *testing.T) {
+	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks"}, 3, func(o *orchestrator) error {
+		if err := o.PublishLock(o.GetLock("trucks").WithInstances("trucks-4").Marshal()); err != nil {
+			return err
+		}
+		o.Sleep(10 * time.Second)
+		return o.monitor.waitForProbes(time.Second)
+	}))
+}
+
+// Each node has opened the fenced database several times, and so has a long backoff when the instance is recovered.
+func TestRecoveredInstanceFailsOverAtOnce(t *testing.T) {
+	assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks", Instances: 1}, 3, func(o *orchestrator) error {
+		o.monitor.isStopped = true
+		for _, m := range o.machines {
+			killNode(m)
+		}
+		if err := o.restoreEmptyFiles(o.machines); err != nil {
+			return err
+		}
+		o.Sleep(35 * time.Second)
+		if err := cmp.Or(o.recoverAllInstances(), o.callInstance(soleInstance, 10*time.Second)); err != nil {
+			return err
+		}
+		o.Sleep(time.Second)
+		killNode(o.getMachine(o.findActivation(soleInstance).process.Instance))
+		return o.callInstance(soleInstance, crashStallTimeout)
+	}))
+}
