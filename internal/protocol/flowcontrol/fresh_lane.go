@@ -14,6 +14,7 @@ const (
 	// maxLeaseLatency is the longest time from the binding of a call to its first status that leases cover.
 	maxLeaseLatency = 2 * time.Second
 	// congestionDuration is how long the queue must stay above its target, so that a single stall throttles nobody.
+	// That also applies while throttles are being lifted, which one large turn would otherwise undo.
 	congestionDuration = 100 * time.Millisecond
 	// throttleRepeatInterval is how long after a Throttle, beyond the queue, further fresh calls suggest that it was lost.
 	throttleRepeatInterval = 250 * time.Millisecond
@@ -110,7 +111,7 @@ func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
 		return
 	}
 	t.aboveTargetSince = base.PickEarliest(t.aboveTargetSince, now)
-	if t.flows.Len() > 0 || now-t.aboveTargetSince >= congestionDuration {
+	if t.isCongested || now-t.aboveTargetSince >= congestionDuration {
 		t.isCongested, t.congestedAt, t.liftCount = true, now, 0
 	}
 }
