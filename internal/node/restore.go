@@ -107,10 +107,11 @@ func (n *Node) forceRestore(ctx context.Context, name string) error {
 	var refusal error
 	err := n.waitUntil(ctx, &n.waiters, func() bool {
 		switch status := n.statuses[name]; {
-		case status.HasData:
+		case status.HasData && status.AppliedIndex > 0:
 			return true
 		case status.Err != nil:
 			refusal = status.Err
+		case status.HasData: // The file is being opened.
 		case n.isHeldElsewhere(name):
 			refusal = base.Errorf(base.CodeInvalidArgument, "another node has a replica of instance %s, which precedes a restored file", name)
 		case replaced.ID == 0:
