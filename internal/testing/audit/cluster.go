@@ -144,6 +144,9 @@ func (c *cluster) deploy(ctx context.Context) error {
 	if err := startNodes(c.nodes); err != nil {
 		return err
 	}
+	if c.oldRevision != "" { // The command refuses b445def9 nodes until they have claimed their shards.
+		return retryUntilSettled(ctx, c.initService)
+	}
 	return c.initService(ctx)
 }
 
