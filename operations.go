@@ -70,12 +70,12 @@ func (k *Kernel) CheckRemovable(ctx context.Context) error {
 	return k.engine.Apply(ctx, (*protocol.Machine).CheckRemovable)
 }
 
-// RemoveInstance returns the lock of the service without this instance, whose drain must be complete. The removal takes effect
-// once that lock is passed to [Directory.SetLock], and the name can never be used again. "callkernel drain" does both. The result
-// is nil if there is nothing to record: in development mode, and for the only instance of a service.
+// RemoveInstance makes the complete drain of this instance final: it can no longer be cancelled, and the instance makes no call.
+// It returns the lock of the service without the instance. Pass that to [Directory.SetLock], after which a directory must omit the
+// name for good. "callkernel drain" does both. In development mode, and for the only instance of a service, it does nothing and returns nil.
 func (k *Kernel) RemoveInstance(ctx context.Context) (lock []byte, err error) {
 	err = k.engine.Apply(ctx, func(machine *protocol.Machine) error {
-		changed, err := machine.BuildRemovalLock()
+		changed, err := machine.RemoveInstance()
 		if changed != nil {
 			lock = changed.Marshal()
 		}

@@ -110,7 +110,11 @@ func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (a
 	if errors.Is(drainErr, context.DeadlineExceeded) && ctx.Err() == nil {
 		return c.Drain(ctx, request) // The writer was too busy to start the drain or to report on it.
 	}
-	return adminapi.DrainResult{Draining: true, Drained: drainErr == nil}, drainErr
+	var lock []byte
+	if drainErr == nil && !request.AbandonService {
+		lock, drainErr = c.kernel.RemoveInstance(ctx)
+	}
+	return adminapi.DrainResult{Draining: true, Drained: drainErr == nil, Lock: string(lock)}, drainErr
 }
 
 func (c controller) RetryHooks(ctx context.Context, _ struct{}) (adminapi.RetryResult, error) {

@@ -113,10 +113,10 @@ func (f *drainFlags) recordRemovals(s *session, replies []adminapi.Reply[adminap
 			continue
 		}
 		if target.Directory == nil {
-			s.printNotice("Repeat the command with --directory to remove %s from its lock.", target.Name)
+			s.printNotice("Repeat the command with --directory to write the lock without %s.", target.Name)
 			continue
 		}
-		if err := s.removeFromLock(target); err != nil {
+		if err := s.removeFromLock(target, reply.Result.Lock); err != nil {
 			return err
 		}
 	}

@@ -57,6 +57,26 @@ func TestDrainRemovesOnlyInstanceWithoutShardsFromLock(t *testing.T) {
 	assert.Contains(t, d.runCLI(exitUnhealthy, "status").stdout, "a drained name is final")
 }
 
+func TestDrainIsFinalForOperatorWithMissingOrEarlierLock(t *testing.T) {
+	t.Parallel()
+	d, _ := startLockedPayments(t)
+	d.waitForOutput(`"database_format": 8`, "nodes", "--json")
+	earlier := d.loadPaymentsLock()
+	content, err := os.ReadFile(d.getPath("directory.yaml"))
+	require.NoError(t, err)
+	otherFile := d.getPath("other.yaml") // The nodes do not read its locks.
+	require.NoError(t, os.WriteFile(otherFile, content, 0o600))
+	flags := d.flags
+	d.flags = append([]string{"--directory", otherFile}, flags[2:]...)
+	d.runCLI(0, "drain", "payments-3")
+	written, err := directory.LoadLock(otherFile, "payments")
+	require.NoError(t, err)
+	assert.Equal(t, earlier.WithRemoved("payments-3"), written)
+
+	d.flags = flags
+	assert.Contains(t, d.runCLI(exitUsage, "drain", "payments-3", "--undo").stderr, "complete and final")
+}
+
 func TestInitRefusesDirectoryThatContradictsLock(t *testing.T) {
 	t.Parallel()
 	d, _ := startLockedPayments(t)
@@ -83,4 +103,13 @@ func TestRetireCreatesSuccessorOrRemovesName(t *testing.T) {
 	stopByName["payments-3"]()
 	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-3", "--yes", "--remove")
 	assert.Equal(t, []string{"payments-3"}, d.loadPaymentsLock().Removed)
+}
+
+func TestRetireRemovesNoNameWhileOtherNodeIsSilent(t *testing.T) {
+	t.Parallel()
+	d, stopByName := startLockedPayments(t)
+	stopByName["payments-2"]()
+	stopByName["payments-3"]()
+	assert.Contains(t, d.runCLI(exitUnreachable, "retire", "payments-3", "--yes", "--remove").stderr, "needs every other node")
+	assert.Empty(t, d.loadPaymentsLock().Removed)
 }

@@ -54,7 +54,7 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	}
 	lost, isListed := s.known.GetTarget(name)
 	if f.removesName && lost.Directory != nil {
-		if err := lost.Directory.CheckRemovable(name); err != nil {
+		if err := s.checkNameRemoval(ctx, lost); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -15,14 +16,15 @@ import (
 // replaceInstance follows the retirement of lost on its peers, which knew it by incarnations.
 func (f *retireFlags) replaceInstance(ctx context.Context, s *session, lost adminapi.Target, incarnations []string) error {
 	if f.removesName {
-		return s.removeFromLock(lost)
+		return s.removeFromLock(lost, "")
 	}
-	generation, err := f.createSuccessor(ctx, s, lost, incarnations)
+	received, err := f.createSuccessor(ctx, s, lost, incarnations)
+	var generation uint16
 	for _, text := range incarnations {
 		incarnation, _ := strconv.ParseUint(text, 16, 64) // A peer has formatted it.
 		generation = max(generation, protocol.GetGeneration(base.Incarnation(incarnation))+1)
 	}
-	return errors.Join(err, s.updateLock(lost.Service, func(lock *directory.Lock) *directory.Lock {
+	return errors.Join(err, s.updateLock(lost.Service, received, func(lock *directory.Lock) *directory.Lock {
 		if !lock.HasInstance(lost.Name) {
 			return lock
 		}
@@ -30,8 +32,8 @@ func (f *retireFlags) replaceInstance(ctx context.Context, s *session, lost admi
 	}))
 }
 
-// createSuccessor returns the generation of the successor, or 0 if there is no lock or no node to create one.
-func (f *retireFlags) createSuccessor(ctx context.Context, s *session, lost adminapi.Target, incarnations []string) (generation uint16, _ error) {
+// createSuccessor returns the lock with the generation of the successor, or "" if there is no lock or no node to create one.
+func (f *retireFlags) createSuccessor(ctx context.Context, s *session, lost adminapi.Target, incarnations []string) (lock string, _ error) {
 	settings, _ := lost.Directory.GetService(lost.Service)
 	service, _ := adminapi.Deployment{Services: s.knownServices}.GetService(lost.Service)
 	nodes := new(adminapi.Monitor).ListNodes(ctx, service)
@@ -40,22 +42,37 @@ func (f *retireFlags) createSuccessor(ctx context.Context, s *session, lost admi
 	})
 	if index < 0 {
 		s.printNotice("For an empty successor of %s, start its node with an empty disk and repeat this command.", lost.Name)
-		return 0, nil
+		return "", nil
 	}
 	request := adminapi.SuccessorRequest{Instance: lost.Name, Incarnations: incarnations, Timeout: f.wait}
 	result, err := nodes[index].Controller.CreateSuccessor(ctx, request)
 	if errors.Is(err, adminapi.ErrUnknownRoute) {
 		s.printNotice("Node %s runs release b445def9. For a successor of %s, restart it with an empty database file.", nodes[index].Node, lost.Name)
-		return 0, nil
+		return "", nil
 	} else if err != nil {
-		return 0, err
+		return "", err
 	}
-	if s.printNotice("Instance %s runs with an empty database.", lost.Name); result.Lock == "" {
-		return 0, nil
+	s.printNotice("Instance %s runs with an empty database.", lost.Name)
+	return result.Lock, nil
+}
+
+// checkNameRemoval refuses --remove unless lost is removable and every other node of its service has shown that it has no replica.
+// Unlike a retirement, which a recovery can follow, the removal leaves no way back to the rows.
+func (s *session) checkNameRemoval(ctx context.Context, lost adminapi.Target) error {
+	if err := lost.Directory.CheckRemovable(lost.Name); err != nil {
+		return err
 	}
-	lock, err := directory.ParseLock("the lock from node "+nodes[index].Node, []byte(result.Lock))
-	if err != nil {
-		return 0, err
+	service, _ := adminapi.Deployment{Services: s.knownServices}.GetService(lost.Service)
+	nodes := slices.DeleteFunc(new(adminapi.Monitor).ListNodes(ctx, service), func(node adminapi.NodeStatus) bool { return node.Node == lost.Name })
+	if err := findSilentNode(nodes); err != nil {
+		return fmt.Errorf("--remove needs every other node of service %s, which may have a replica of %s: %w", lost.Service, lost.Name, err)
 	}
-	return lock.Generations[lost.Name], nil
+	hasLock := func(node adminapi.NodeStatus) bool {
+		return node.Result.Membership.Lock != "" && node.Result.Membership.Lock != directory.DevelopmentID.String()
+	}
+	if lost.Directory.GetLock(lost.Service) == nil && slices.ContainsFunc(nodes, hasLock) {
+		return newExitError(exitUsage, "--remove changes %s, which is missing or invalid; 'callkernel init %s' writes it",
+			directory.GetLockPath(s.directoryFile, lost.Service), lost.Service)
+	}
+	return nil
 }

@@ -96,6 +96,8 @@ type DrainResult struct {
 	HasFailedCalls bool `json:"has_failed_calls,omitzero"`
 	// HasKeys says that the request was refused because of idempotency keys that have not expired.
 	HasKeys bool `json:"has_keys,omitzero"`
+	// Lock is the result of Kernel.RemoveInstance after a complete drain.
+	Lock string `json:"lock,omitzero"`
 }
 
 // RetryResult has the number of failing hooks that were scheduled again.

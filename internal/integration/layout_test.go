@@ -81,9 +81,13 @@ func TestDrainedNameIsFinal(t *testing.T) {
 	t.Parallel()
 	s, _ := formShardedLedger(t, 3, callkernel.Service{Replicas: 1})
 	k := s.nodes[2].ListKernels()[0]
+	s.waitForOpenGate()
 	require.NoError(t, k.Drain(s.ctx))
 	lock, err := k.RemoveInstance(s.ctx)
 	require.NoError(t, err)
+	require.ErrorContains(t, k.CancelDrain(s.ctx), "complete and final")
+	_, err = recordEntry.CallAndWait(s.ctx, k, 1, callkernel.WithRoutingKey(submittedKey))
+	require.ErrorContains(t, err, "complete and final")
 	require.NoError(t, s.directory.SetLock(lock))
 	s.shutDownNodes(s.ctx, 0, 2)
 	s.startNodes(0) // The directory still lists the drained instance.

@@ -71,6 +71,9 @@ func (m *Machine) StartDrain() error {
 
 // CancelDrain undoes StartDrain. Peers learn of that from the next handshake.
 func (m *Machine) CancelDrain() error {
+	if err := m.checkNotRemoved(); err != nil {
+		return err
+	}
 	if m.meta.Draining {
 		m.editMeta().Draining = false
 		for _, s := range m.listSessions() {

@@ -53,8 +53,9 @@ func (m *Machine) CheckRemovable() error {
 	return m.directory.CheckRemovable(m.self.Name)
 }
 
-// BuildRemovalLock returns the lock of the service without this drained instance, or nil if no lock file has to record the removal.
-func (m *Machine) BuildRemovalLock() (*directory.Lock, error) {
+// RemoveInstance makes the complete drain final, and returns the lock of the service without the instance. It does nothing and
+// returns nil if no lock file has to record the removal.
+func (m *Machine) RemoveInstance() (*directory.Lock, error) {
 	if err := m.CheckRemovable(); err != nil {
 		return nil, err
 	}
@@ -65,7 +66,19 @@ func (m *Machine) BuildRemovalLock() (*directory.Lock, error) {
 	if err := m.CheckDrained(); err != nil || lock == nil || lock.ID == directory.DevelopmentID || lock.ScheduleOwner == m.self.Name {
 		return nil, err
 	}
+	if !m.meta.IsRemoved && m.hasFormat(record.Format8) {
+		m.editMeta().IsRemoved = true
+		m.forceCommit()
+	}
 	return lock.WithRemoved(m.self.Name), nil
+}
+
+// checkNotRemoved refuses work that would end with the instance once the lock of its removal reaches the nodes.
+func (m *Machine) checkNotRemoved() error {
+	if m.meta.IsRemoved {
+		return base.Errorf(base.CodeInvalidArgument, `the drain of instance %s is complete and final; "callkernel drain %[1]s" writes its lock`, m.self.Name)
+	}
+	return nil
 }
 
 // receiveShardQuery answers the claim of an instance of release b445def9, or a query of queryFormerOwners.

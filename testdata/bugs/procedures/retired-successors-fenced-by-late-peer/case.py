@@ -2,7 +2,9 @@
 from cluster import *
 
 def run_retirement():
-    start_cluster({"front": {"node_count": 1}, "booking": {"node_count": 1}, "payments": {"node_count": 3, "instances": 8}})
+    require_init()
+    single_copy = {"node_count": 1, "replicas": 1}
+    start_cluster({"front": single_copy, "booking": single_copy, "payments": {"node_count": 3, "instances": 8}})
     instances = instances_by_service["payments"]
     for caller in ("front-1", "booking-1"):
         send_to_instance(caller, "call", method="payments.charge", requests=[{"token": f"{caller}/{index}"} for index in range(100)])
