@@ -71,6 +71,16 @@ func copyFixtureFile(t *testing.T, source, destination string) {
 	require.NoError(t, os.WriteFile(destination, content, 0o644))
 }
 
+// copyFixture copies the database at source, and the directory with its log, which it has from format 8 on.
+func copyFixture(t *testing.T, source, destination string) {
+	const logSuffix = ".replicas"
+	copyFixtureFile(t, source, destination)
+	if _, err := os.Stat(source + logSuffix); err == nil {
+		require.NoError(t, os.RemoveAll(destination+logSuffix))
+		require.NoError(t, os.CopyFS(destination+logSuffix, os.DirFS(source+logSuffix)))
+	}
+}
+
 // handleSleepingParent saves stepValue as a step, calls a child with it, and sleeps before it waits.
 func handleSleepingParent(stepValue int) registration {
 	return handleLong(book, func(ctx context.Context, run *callkernel.Run, _ int) error {
@@ -142,7 +152,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	caller.Stop()
 	for _, node := range caller.Cluster.Nodes {
-		copyFixtureFile(t, node.Config.Path, getFixturePath(store.FormatVersion, node))
+		copyFixture(t, node.Config.Path, getFixturePath(store.FormatVersion, node))
 	}
 }
 
@@ -155,7 +165,7 @@ func TestOpenRecordsOfEveryFormatVersionFinish(t *testing.T) {
 func finishFixture(t *testing.T, version int) {
 	ctx, caller, callee := newFixturePair(t, 10*time.Minute)
 	for _, node := range caller.Cluster.Nodes {
-		copyFixtureFile(t, getFixturePath(version, node), node.Config.Path)
+		copyFixture(t, getFixturePath(version, node), node.Config.Path)
 	}
 	startNode(callee, handleCharge, handleRefund, func(k *callkernel.Kernel) {
 		archive.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, request string) (int, error) {
