@@ -205,7 +205,7 @@ func (c *cluster) drainInstances(ctx context.Context) error {
 	var group errgroup.Group
 	for _, name := range c.listInstanceNames() {
 		group.Go(func() error {
-			_, err := c.runAsOperator(ctx, "drain", name, "--wait", "5s", "--abandon-failed", "--abandon-keys")
+			_, err := c.runAsOperator(ctx, "drain", name, "--wait", "5s", "--abandon-failed", "--abandon-keys", "--abandon-service")
 			return err
 		})
 	}
