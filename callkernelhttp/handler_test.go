@@ -93,7 +93,8 @@ func startDeployment(tb testing.TB, nodeCount int) *deployment {
 	require.NoError(tb, err)
 	for _, entry := range entries {
 		node, err := callkernel.OpenNode(tb.Context(), callkernel.NodeConfig{
-			Name: entry.Name, DataDirectory: tb.TempDir(), Directory: directory, Insecure: true, Development: true, Setup: setUpBooking, MaxPayloadBytes: maxPayloadBytes,
+			Name: entry.Name, DataDirectory: tb.TempDir(), Directory: directory, Insecure: true, Development: true,
+			Setup: setUpBooking, MaxPayloadBytes: maxPayloadBytes,
 			Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(tb, err)

@@ -46,8 +46,9 @@ var (
 	activeAttemptsMetric = declareMetric("active_attempts", "Attempts that hold a concurrency slot.", "method")
 	failingHooksMetric   = declareMetric("failing_hooks", "Hooks that have failed and not yet committed.", "method")
 
-	retryingRunsMetric         = declareMetric("retrying_runs", "Open runs whose handler has failed three or more times in a row.", "method")
-	suspendedRunsMetric        = declareMetric("suspended_runs", "Open runs that keep failing without a retry limit, or do not fit the deployed code.", "method")
+	retryingRunsMetric  = declareMetric("retrying_runs", "Open runs whose handler has failed three or more times in a row.", "method")
+	suspendedRunsMetric = declareMetric("suspended_runs",
+		"Open runs that keep failing without a retry limit, or do not fit the deployed code.", "method")
 	suspendedHooksMetric       = declareMetric("suspended_hooks", "Failing hooks whose payload does not fit the deployed code.", "method")
 	failingCompensationsMetric = declareMetric("failing_compensations", "Calls of compensations that are being retried.", "method")
 

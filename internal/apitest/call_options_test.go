@@ -17,12 +17,12 @@ import (
 )
 
 // startShardedService starts a caller and two callees.
-func startShardedService(t *testing.T, registrations ...registration) (ctx context.Context, caller *kerneltest.Node, callees []*kerneltest.Node) {
-	ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
+func startShardedService(t *testing.T, registrations ...registration) (caller *kerneltest.Node, callees []*kerneltest.Node) {
+	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
 	startNode(nodes[1], registrations...)
 	startNode(nodes[2], registrations...)
 	startNode(nodes[0], recordResults)
-	return ctx, nodes[0], nodes[1:]
+	return nodes[0], nodes[1:]
 }
 
 func TestCallRejectsInvalidOptions(t *testing.T) {
@@ -57,7 +57,7 @@ func TestRoutingKeyNeedsAssignedShards(t *testing.T) {
 }
 
 func TestRoutingKeyAlwaysReachesOneInstance(t *testing.T) {
-	_, caller, _ := startShardedService(t, handleCharge)
+	caller, _ := startShardedService(t, handleCharge)
 	findOwners := func() (owners []string) {
 		for key := range 20 {
 			owners = append(owners, caller.GetStatus(completeCall(t, caller, charge, key, callkernel.WithRoutingKey(strconv.Itoa(key)))).Instance)
@@ -111,7 +111,7 @@ func TestCallWithoutKeyAvoidsInstanceWhoseHandlerFailsQuickly(t *testing.T) {
 }
 
 func TestSameInstanceAsFollowsEarlierCall(t *testing.T) {
-	_, caller, callees := startShardedService(t, handleCharge, handleRefund)
+	caller, callees := startShardedService(t, handleCharge, handleRefund)
 	for request := range 20 {
 		id := completeCall(t, caller, charge, request, callkernel.WithRoutingKey(strconv.Itoa(request)))
 		completeCall(t, caller, refund, request, callkernel.WithSameInstanceAs(id))

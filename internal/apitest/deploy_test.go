@@ -78,7 +78,7 @@ func workBriefly(ctx context.Context, _ *callkernel.Run, _ int) error {
 }
 
 func TestShutdownUnderLoadNeverCancelsOrFails(t *testing.T) {
-	_, caller, callees := startShardedService(t, handleLong(charge, workBriefly))
+	caller, callees := startShardedService(t, handleLong(charge, workBriefly))
 	charges := startLoad(t, caller, charge, true)
 	for _, callee := range slices.Repeat(callees, 2) {
 		charges.waitForMoreCalls()
@@ -93,7 +93,7 @@ func TestRollingDeployOfNewMethodFailsNoCall(t *testing.T) {
 	t.Parallel()
 	for name, hasRoutingKeys := range map[string]bool{"keyed": true, "unkeyed": false} {
 		t.Run(name, func(t *testing.T) {
-			_, caller, callees := startShardedService(t, handleCharge)
+			caller, callees := startShardedService(t, handleCharge)
 			charges, refunds := startLoad(t, caller, charge, hasRoutingKeys), startLoad(t, caller, refund, hasRoutingKeys)
 			for _, callee := range callees {
 				refunds.waitForMoreCalls()

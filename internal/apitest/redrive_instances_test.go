@@ -115,7 +115,7 @@ func checkRedriveWaitsForRemoteRelease(t *testing.T, compensation intMethod) {
 
 func TestRedriveRepeatsCompensatedChildAtInstanceOfItsFollower(t *testing.T) {
 	var hasOutageEnded atomic.Bool
-	_, caller, _ := startShardedService(t, handleRefund, handleLong(charge, func(context.Context, *callkernel.Run, int) error {
+	caller, _ := startShardedService(t, handleRefund, handleLong(charge, func(context.Context, *callkernel.Run, int) error {
 		if hasOutageEnded.Load() {
 			return nil
 		}

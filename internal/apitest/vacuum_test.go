@@ -60,7 +60,9 @@ func TestForceContinuesFromLatestOfVacuumedReplicas(t *testing.T) {
 		})
 	})
 	require.ErrorContains(t, s.nodes[0].ForceInstance(s.ctx, "payments.0"), "no usable replica")
-	s.waitUntil("the reports from before the files were opened have been replaced", func() bool { return s.nodes[latestIndex].ForceInstance(s.ctx, "payments.0") == nil })
+	s.waitUntil("the reports from before the files were opened have been replaced", func() bool {
+		return s.nodes[latestIndex].ForceInstance(s.ctx, "payments.0") == nil
+	})
 	require.Equal(t, 3, s.chargeAmount(0, "third", 7))
 	waitForCopies()
 }

@@ -43,7 +43,9 @@ func TestNodeThatHasLeftNoLongerVotes(t *testing.T) {
 	}
 	rebootNodes(0, 1)
 	s.waitUntil("the cold start waits for a third copy", func() bool {
-		return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return strings.Contains(replica.Problem, "needs all 3 copies") }) > 0
+		return s.countReplicas(func(replica callkernel.ReplicaStats) bool {
+			return strings.Contains(replica.Problem, "needs all 3 copies")
+		}) > 0
 	})
 	s.settings.Replicas = 2
 	s.publishNodes(0, 1)

@@ -34,5 +34,6 @@ func (n *Node) hasAnyRewrittenFile(instance string) bool {
 		_, isFound := versions[instance]
 		return isFound
 	}
-	return hasEntry(n.formation.files.rewritten) || slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return hasEntry(m.report.Rewritten) })
+	return hasEntry(n.formation.files.rewritten) ||
+		slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return hasEntry(m.report.Rewritten) })
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ func buildProtectedFile(t *testing.T, end int64, recordFileName string) []byte {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	record, err := os.ReadFile(filepath.Join("testdata", recordFileName))
 	require.NoError(t, err)
-	return append(content, record...)
+	return slices.Concat(content, record)
 }
 
 func TestRecordRepairsExactlyOneBlock(t *testing.T) {

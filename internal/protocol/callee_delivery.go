@@ -129,7 +129,7 @@ func (m *Machine) sendStatus(r *run, s *session) {
 		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})
 	} else {
 		status.AckNow = r.announced
-			status.HasNoEffect, status.FirstLostSignal = r.HasNoEffect, r.getFirstLostSignal()
+		status.HasNoEffect, status.FirstLostSignal = r.HasNoEffect, r.getFirstLostSignal()
 		m.send(s, status)
 	}
 	timeout := m.getResendTimeout(s, r.resendCount, r.Response.Size())

@@ -47,7 +47,7 @@ func (r *CallRequest) RecordOwner() {
 
 // findCallKey returns the name under which the idempotency key of request is stored, or is to be stored.
 func (m *Machine) findCallKey(draft *Draft, request *CallRequest) (name string, first record.KeyRecord, found bool, _ error) {
-		request.RecordOwner()
+	request.RecordOwner()
 	sharedName := request.Method.Service + "/" + request.Method.Name + "/" + request.IdempotencyKey
 	client, hasLabel := request.Labels[record.ClientLabel]
 	if !hasLabel || client == record.AnyClient {

@@ -76,7 +76,8 @@ func (m *Machine) RemoveInstance() (*directory.Lock, error) {
 // checkNotRemoved refuses work that would end with the instance once the lock of its removal reaches the nodes.
 func (m *Machine) checkNotRemoved() error {
 	if m.meta.IsRemoved {
-		return base.Errorf(base.CodeInvalidArgument, `the drain of instance %s is complete and final; "callkernel drain %[1]s" writes its lock`, m.self.Name)
+		return base.Errorf(base.CodeInvalidArgument,
+			`the drain of instance %s is complete and final; "callkernel drain %[1]s" writes its lock`, m.self.Name)
 	}
 	return nil
 }

@@ -26,7 +26,6 @@ func (s *singleCallSignals) ListSignals(_ base.RecordID, after uint64, _ int) []
 
 func (*singleCallSignals) LoadKey(string) (record.KeyRecord, bool) { return record.KeyRecord{}, false }
 
-
 func TestResubmittedRunRepeatsNoSignalUnderAnotherKey(t *testing.T) {
 	for name, test := range map[string]struct {
 		lostKeys, newKeys []string

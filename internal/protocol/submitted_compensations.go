@@ -27,9 +27,9 @@ func (m *Machine) FindCompensation(undoneID base.CallID) (base.CallID, base.Stat
 // NoteSubmittedCompensation records that the abort hook a has submitted the call id to another instance.
 func (m *Machine) NoteSubmittedCompensation(a *Attempt, id base.CallID) {
 	r := a.run
-		m.editRun(r)
-		r.HasSteps = true
-		m.storage.SaveStep(r.ID, record.Step{StepKey: record.StepKey{Kind: record.SubmittedStep, Name: id.String()}})
+	m.editRun(r)
+	r.HasSteps = true
+	m.storage.SaveStep(r.ID, record.Step{StepKey: record.StepKey{Kind: record.SubmittedStep, Name: id.String()}})
 }
 
 // checkSubmittedCompensations is checkCompensations for the SubmittedSteps among the steps of the call failedID.

@@ -69,7 +69,7 @@ func (s *session) reconcile(m *Machine) {
 		return
 	}
 	m.events[eventProbeSent]++
-		m.send(s, probe)
+	m.send(s, probe)
 	m.armTimer(&s.probeTimer, max(m.getResendTimeout(s, repeatCount+1, 0), s.timeouts.GetRepeatDelay(m.now.Monotonic)), s)
 }
 

@@ -86,7 +86,9 @@ func listReplicaCases(t *testing.T) []violationCase {
 		{nothingIsInDoubt, plan{}, []event{failoverRun, buildStatus(1, recordStart, 1, callkernel.StateInDoubt)}},
 		{replicaLossKeepsCommits, plan{}, []event{failoverRun, result, {Kind: replicaLost, Token: "-"}}},
 		{movedCommitsNothing, plan{}, []event{failoverRun, {Kind: callRolledBack, Code: callkernel.CodeMoved}}},
-		{exitFailsOnlyItsFunction, plan{}, []event{{Kind: callRolledBack, Code: callkernel.CodeMoved, Node: "node"}, {Kind: callRolledBack, Code: callkernel.CodeMoved}}},
+		{exitFailsOnlyItsFunction, plan{}, []event{
+			{Kind: callRolledBack, Code: callkernel.CodeMoved, Node: "node"}, {Kind: callRolledBack, Code: callkernel.CodeMoved},
+		}},
 		{unknownCommitIsAtomic, plan{}, []event{failoverRun, {Kind: commitUnknown, Stopped: true}}},
 		{unknownCommitIsAtomic, plan{}, []event{failoverRun, result, {Kind: commitUnknown, Stopped: true}, {Kind: commitUnknown}}},
 		{olderSchemaNeverRuns, plan{}, []event{failoverRun, buildTakeover(1, 0), buildTakeover(2, 1), buildTakeover(3, 0)}},
