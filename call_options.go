@@ -33,8 +33,7 @@ func WithAnyInstance() CallOption {
 
 // WithSameInstanceAs sends the call to the instance that ran an earlier call of this caller, such
 // as a release to the instance that took the hold. The earlier call must have started, and its
-// record must still be retained. A draining instance still accepts the call. If the earlier
-// call had a routing key, the call goes to the present owner of that shard, so it follows a move.
+// record must still be retained. A draining instance still accepts the call.
 func WithSameInstanceAs(id CallID) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		if id.IsZero() {

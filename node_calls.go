@@ -14,9 +14,9 @@ import (
 // of the first call; see [WithIdempotencyKey]. After an error of ctx, or [ErrCommitUnknown], submit it again.
 // A method that has a [Method.OnResult] hook must be in NodeConfig.ResultHooks.
 //
-// The key is hashed like a routing key, so the node's service must set [Service.Instances] or assign its shards. With Instances,
-// a key keeps its owner for good. After a shard has moved between listed instances, Submit also waits for its former owner, until
-// that one's keys have expired. The keys of an instance that is removed from the directory end with it.
+// The key is hashed like a routing key, so the node's service must set [Service.Instances] or assign its shards. A key keeps
+// its owner. If release b445def9 has moved its shard, Submit also waits for the former owner, until that one's keys have expired.
+// The keys of an instance that is removed from the directory end with it.
 //
 // [WithOrderingKey] and [WithSameInstanceAs] apply only within that instance, so they do not relate calls whose idempotency keys have
 // different owners. To order those, submit a call with a routing key, and make the ordered calls in its handler.

@@ -27,6 +27,7 @@ a move without its rows equals a correct one, and a method whose runs wait for i
   an open claim was considered: a large service claims at its first keyed call, so a rolling upgrade would catch healthy instances. `init` checks the running ones instead.
 - **`Drain` refuses an owner, and `ForceDrain` does not.** A drain that reports success invites the deletion of the disk. Removing a whole service still needs one.
 - **The only instance keeps its shards when the service grows** without `shards` keys. Otherwise growth would end its keyed calls and its `Submit`s.
+- **A drained instance stores its removal.** The model tester undid a drain after it had put an older lock file back. `Meta.IsRemoved` refuses that, but only in format 8.
 - **A separated service keeps its layout name.** Disks and reports store that name, so the change is a rolling restart.
 
 ## Generations

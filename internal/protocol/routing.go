@@ -46,8 +46,7 @@ func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.Call
 	case earlier.Method.Service != service:
 		return 0, "", base.Errorf(base.CodeInvalidArgument, "WithSameInstanceAs: %s is a call of %s, not of service %s", id, earlier.Method, service)
 	case earlier.Channel != 0 && earlier.State != base.StatePending:
-		// The rows of a shard move with it, so the call is routed by the shard. The instance makes a drain wait for the call,
-		// and runs it while the shard has no owner.
+		// The owner differs from the channel's peer if release b445def9 has moved the shard, with its rows.
 		if owner, isOwned := m.directory.GetOwner(service, int(earlier.Shard)); isOwned {
 			return earlier.Shard, owner, nil
 		}

@@ -56,6 +56,8 @@ type command struct {
 	TimeoutMs      int               `json:"timeout_ms"`
 	CallID         string            `json:"call_id"`
 	Statement      string            `json:"statement"`
+	// OmitsRoutingKey lets the calls go to an instance without shards.
+	OmitsRoutingKey bool `json:"omits_routing_key"`
 }
 
 const schema = `CREATE TABLE IF NOT EXISTS effects (token, method, call_id); CREATE TABLE IF NOT EXISTS requests (token, call_id);
@@ -221,7 +223,10 @@ func selectRows(ctx context.Context, tx *ck.Tx, statement string) ([][]any, erro
 }
 
 func buildCallOptions(c command, request Request) []ck.CallOption {
-	options := append(buildLabelOptions(c.Labels), buildRoutingOption(request))
+	options := buildLabelOptions(c.Labels)
+	if !c.OmitsRoutingKey {
+		options = append(options, buildRoutingOption(request))
+	}
 	if c.DelayMs > 0 {
 		options = append(options, ck.WithDelay(convertMilliseconds(c.DelayMs)))
 	}

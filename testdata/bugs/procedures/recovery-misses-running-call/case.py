@@ -14,7 +14,7 @@ def run_recovery():
         partition_nodes(list_nodes("booking"))
     restore_backup("backup.db", "booking-1", "booking.0")
     require_value(start_nodes(list_nodes("booking")), "the nodes start")
-    exit_code, report = recover_instance("booking.0", "--timeout", "2s")
+    exit_code, report = recover_instance("booking.0", "--timeout", "2s", *([] if IS_CONTROL else ["--force"]))
     print_progress("recover: exit code", exit_code, summarize_report(report))
     if not IS_CONTROL:
         end_partition(list_nodes("booking"))

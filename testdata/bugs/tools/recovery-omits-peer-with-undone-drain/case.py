@@ -23,8 +23,9 @@ def run_restore():
     if not IS_CONTROL:  # Trigger.
         back_up_caller()
     execute_cli("drain", "payments-2", "--undo").check_returncode()
-    call_ids = [make_call("booking-1", "payments.charge", {"token": f"charge-{index}"}) for index in range(30)]
+    call_ids = [make_call("booking-1", "payments.charge", {"token": f"charge-{index}"}, omits_routing_key=True) for index in range(30)]
     require_value(all(wait_for_final_state("booking-1", call_id)["state"] == "done" for call_id in call_ids), "the charges are done")
+    require_value(send_to_instance("payments-2", "select", statement="SELECT token FROM effects"), "payments-2 has run charges")
     execute_cli("drain", "payments-2").check_returncode()
     edit_directory(remove_last_instance)
     stop_nodes(["payments-2"], signal.SIGTERM)
