@@ -6,8 +6,9 @@ def run_collision():
     if not IS_CONTROL:
         shutil.copy(os.environ["OLD_EXECUTABLE"], "bin/testnode-next")  # The flag -release selects this file.
     node = Node("payments-1")
-    write_directory([LISTED_PAYMENTS], all_nodes)
+    write_directory([{**LISTED_PAYMENTS, "replicas": 1}], all_nodes), require_init()
     node.start_process("-release", "", "-retention", "1s")
+    init_all_services()
     first_nonce = node.get_value("submit_zero_limit", Key="limit-1")
     for index in range(35):  # Commits let garbage collection reduce the call to a summary.
         node.get_value("submit_and_wait", Key=f"other-{index}"), time.sleep(0.2)

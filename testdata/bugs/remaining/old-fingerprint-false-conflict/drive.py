@@ -6,8 +6,9 @@ def run_false_conflict():
     if not IS_CONTROL:
         shutil.copy(os.environ["OLD_EXECUTABLE"], "bin/testnode")
     node, flags = Node("payments-1"), ["-retention", "1s"]
-    write_directory([LISTED_PAYMENTS], all_nodes)
+    write_directory([{**LISTED_PAYMENTS, "replicas": 1}], all_nodes), require_init()
     node.start_process(*flags)
+    init_all_services()
     first_nonce = node.get_value("submit_order_v1", Key="order-1")
     for index in range(35):  # Commits let garbage collection reduce the call to a summary.
         node.get_value("submit_and_wait", Key=f"other-{index}"), time.sleep(0.2)

@@ -1,6 +1,6 @@
 """Runs start during an outage, under b445def9 (release 1) and under the checkout (release 2). Their instance then moves between both
 releases before the format gate opens. None may charge both the card and the account. With CONTROL=1, b445def9 does not return."""
-import glob, json, signal
+import glob, signal
 
 from cluster import IS_CONTROL, run_case, wait_until
 
@@ -21,14 +21,6 @@ EXPECTED = {
 
 def list_effects(booking):
     return sorted(path.split(".")[1] for path in glob.glob(f"effect-{booking}.*"))
-
-
-def write_lock(service):
-    """Writes what `callkernel init` would. These nodes have no admin API."""
-    with open(f"data/{service}-1/{service}-1.db.replicas/membership") as file:
-        service_id = json.load(file)["content"]["record"]["deployment"]
-    with open(f"directory.yaml.{service}.lock", "w") as file:
-        json.dump({"version": 1, "service": service, "instance_count": 1, "schedule_owner": f"{service}.0", "id": f"{service_id:016x}"}, file)
 
 
 def hand_over(cluster, release):
@@ -67,7 +59,7 @@ def execute_case(cluster):
     cluster.set_flag("outage-card"), cluster.set_flag("outage-dock")
     call_ids = {"old-" + shape: cluster.submit_booking("old-" + shape, detail=shape) for shape in EXPECTED}
     wait_for_errors(cluster, call_ids)
-    write_lock("booking"), write_lock("payments")
+    cluster.write_locks()
     hand_over(cluster, NEW_RELEASE)
     expected = {"old-" + shape: outcome for shape, outcome in EXPECTED.items()}
     if not IS_CONTROL:

@@ -1,4 +1,4 @@
-import signal, time
+import time
 
 from cluster import IS_CONTROL, run_case
 
@@ -10,10 +10,7 @@ MAX_REDRIVE_COUNT = 3
 
 
 def upgrade_nodes(cluster):
-    for node in cluster.nodes:
-        cluster.stop_node(node, signal.SIGTERM)
-        cluster.start_node(node, 2)
-        cluster.wait_until_ready()
+    cluster.upgrade_services(2)
     time.sleep(5)  # The database format rises.
 
 
