@@ -106,7 +106,8 @@ func (o *operator) replaceFiles(source *backup, files disk.Snapshot) error {
 	})
 }
 
-// rollBackFiles gives the target the files of source. If their identity has changed since, they are a copy, of which a node accepts only the database.
+// rollBackFiles gives the target the files of source. If their identity has changed since, they are a copy, of which a node accepts
+// only the database.
 func (o *operator) rollBackFiles(source *backup) (err error) {
 	files := source.files
 	if files != nil && source.fileIdentity != source.target.FileIdentity {

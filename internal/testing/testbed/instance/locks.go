@@ -2,10 +2,13 @@ package instance
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
@@ -27,8 +30,23 @@ func (n *node) initService(ctx context.Context, opened deployment.Initializer) e
 			return err
 		}
 		process.Sleep(ctx, delay) // A node that has yet to join its service gets the unchanged lock.
-		if err := deployment.InitService(ctx, opened, n.config.Directory); err != nil {
+		err = deployment.InitService(ctx, opened, n.config.Directory)
+		if errors.Is(err, callkernel.ErrWrongDatabase) && lock != nil {
+			if latest := n.addEarlierInstances(lock); !latest.Equals(lock) {
+				err = n.config.Directory.SetLock(latest.Marshal())
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
+}
+
+// addEarlierInstances returns lock with the instances that joined the service before this node. Only their hosts have that lock.
+func (n *node) addEarlierInstances(lock *directory.Lock) *directory.Lock {
+	ownJoinOffset, _ := getMembership(n.events)
+	return lock.WithInstances(slices.DeleteFunc(n.manifest.SelectNodes([]string{n.Service}), func(name string) bool {
+		joinOffset, _ := getMembership(n.manifest.ListEvents(name))
+		return joinOffset >= ownJoinOffset
+	})...)
 }

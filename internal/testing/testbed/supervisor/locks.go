@@ -1,13 +1,10 @@
 package supervisor
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
-	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
 // The nodes of a host write the lock files of their own services, which they get from init. The supervisor derives what init
@@ -38,22 +35,4 @@ func (s *supervisor) writeRemoteLocks(entries []directory.Instance, services []d
 		}
 	}
 	return nil
-}
-
-// addRemoteInstance adds the instance of an add fault on another host to this host's lock, at the time of the fault.
-func (s *supervisor) addRemoteInstance(ctx context.Context, added scenario.Node, offset time.Duration) error {
-	const pollInterval = 100 * time.Millisecond
-	for path := s.manifest.Layout.DirectoryFile(); ; offset = time.Since(s.StartAt) + pollInterval {
-		if err := s.waitForOffset(ctx, offset); err != nil {
-			return err
-		}
-		s.diskMutex.Lock()
-		lock, err := directory.LoadLock(path, added.Service)
-		if lock != nil {
-			err = directory.SaveLock(path, lock.WithInstances(added.Name))
-		}
-		if s.diskMutex.Unlock(); lock != nil || err != nil {
-			return err
-		}
-	}
 }
