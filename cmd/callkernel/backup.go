@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,17 @@ instance had been shut down, until every peer has confirmed that it lost no comm
 // replayLog gives a stopped single copy the commits that only its log has, and reports whether the file then has all. It refuses
 // any other replica of a stopped node, since the instance can have continued on the other nodes.
 func (c *cli) replayLog(ctx context.Context) (isCurrent bool, _ error) {
-	switch err := node.ReplayLog(c.databasePath, base.GetEnvironment(ctx)); {
+	path, err := filepath.Abs(c.databasePath)
+	if err != nil {
+		return false, err
+	}
+	// The log is beside the path that the node was given, which can be a symbolic link or its target.
+	if err = node.ReplayLog(path, base.GetEnvironment(ctx)); errors.Is(err, replication.ErrNotInLog) {
+		if target, linkErr := filepath.EvalSymlinks(path); linkErr == nil && target != path {
+			err = node.ReplayLog(target, base.GetEnvironment(ctx))
+		}
+	}
+	switch {
 	case errors.Is(err, replication.ErrNotInLog) || base.GetCode(err) == base.CodeDatabaseLocked:
 		return false, nil
 	case errors.Is(err, replication.ErrNotSoleVoter):

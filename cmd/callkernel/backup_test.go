@@ -54,3 +54,20 @@ func TestBackupOfCopiedDirectoryHasTheCommitsOfItsLog(t *testing.T) {
 		assert.Equal(t, callkernel.StateInDoubt, node.GetStatus(id).State)
 	}
 }
+
+func TestBackupFindsTheLogThroughSymbolicLinks(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t, "payments-1")
+	node := d.Nodes[0]
+	node.Start()
+	id := kerneltest.Call(node, chargeMethod, "ok", callkernel.WithDelay(kerneltest.Timeout))
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Dir(node.Config.Path))))
+	node.Stop()
+	path := filepath.Join(directory, filepath.Base(node.Config.Path))
+	require.NoError(t, os.Remove(path+"-wal"))
+	require.NoError(t, os.Symlink(path, d.getPath("link.db")))
+
+	d.runCLI(0, "backup", "--database", d.getPath("link.db"), d.getPath("backup.db"))
+	assert.Contains(t, captureCommand(t, "calls", "list", "--database", d.getPath("backup.db")).stdout, id.String())
+}
