@@ -266,7 +266,7 @@ func (r *initRequest) askNodes(ctx context.Context, nodes []adminapi.NodeStatus)
 			return directory.ParseLock("the lock from node "+node.Node, []byte(result.Lock))
 		}
 	}
-	lock, err := r.adoptReleasedService(nodes)
+	lock, err := r.adoptReleasedService(ctx, nodes)
 	if err == nil {
 		err = r.checkStoredShards(ctx)
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -136,7 +137,9 @@ func runInitOnReleasedNodes(t *testing.T, directoryFile string, memberships ...b
 				Node: name, Service: "payments", Membership: membership, Replicas: []base.ReplicaStats{{Instance: name, HasData: true}},
 			}))
 		})
-		routes.HandleFunc("GET /api/v1/stats", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })
+		routes.HandleFunc("GET /api/v1/stats", func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"incarnation": "%x"}`, t.Name()+name)
+		})
 		server := httptest.NewServer(routes)
 		defer server.Close()
 		content += fmt.Sprintf("- {name: %s, service: payments, address: '127.0.0.1:0', admin_address: %q}\n", name, server.Listener.Addr())
@@ -164,6 +167,36 @@ func TestInitDrawsOneIDForReleasedSingleCopies(t *testing.T) {
 	require.NoError(t, err)
 	repeated := runInitOnReleasedNodes(t, directoryFile, base.MembershipStats{})
 	assert.Equal(t, fmt.Sprintf("Service payments exists with id %s.\n", lock.ID), repeated.stdout)
+
+	withoutLock := runInitOnReleasedNodes(t, filepath.Join(t.TempDir(), "directory.yaml"), base.MembershipStats{})
+	assert.Contains(t, withoutLock.stdout, lock.ID.String(), "a second checkout has got another id")
+	t.Run("other databases", func(t *testing.T) {
+		other := runInitOnReleasedNodes(t, filepath.Join(t.TempDir(), "directory.yaml"), base.MembershipStats{})
+		require.Zero(t, other.exitCode)
+		assert.NotContains(t, other.stdout, lock.ID.String())
+	})
+}
+
+func TestStatusNamesTheLockProblemOfASingleCopy(t *testing.T) {
+	t.Parallel()
+	d := newInitDeployment(t)
+	payments, stopPayments := d.openEmptyKernel("payments-1")
+	d.runCLI(0, "init", "payments")
+	require.NoError(t, payments.Start(t.Context()))
+	stopPayments()
+
+	loaded, err := callkernel.LoadDirectory(d.getPath("directory.yaml"))
+	require.NoError(t, err)
+	node, err := callkernel.OpenNode(t.Context(), callkernel.NodeConfig{
+		Name: "payments-1", DataDirectory: t.TempDir(), Directory: loaded, TLS: payments.Config().TLS, Logger: payments.Config().Logger,
+		Setup: func(context.Context, *callkernel.Kernel) error { return nil },
+	})
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, node.Shutdown(context.Background())) }()
+	_, err = admin.StartNode(node, admin.Options{})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return node.GetStats().Problem != "" }, kerneltest.Timeout, time.Millisecond)
+	assert.Contains(t, d.runCLI(exitUnreachable, "status", "--service=payments").stdout, "Start the nodes that have one")
 }
 
 func TestDevelopmentNeedsLoopbackOrItsAuthority(t *testing.T) {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -12,7 +14,7 @@ import (
 
 // adoptReleasedService returns the lock of a service whose nodes all run b445def9, which has no locks. Its replicated services have
 // drawn an id themselves. Its single copies have none, and adopt the lock's when they are upgraded.
-func (r *initRequest) adoptReleasedService(nodes []adminapi.NodeStatus) (*directory.Lock, error) {
+func (r *initRequest) adoptReleasedService(ctx context.Context, nodes []adminapi.NodeStatus) (*directory.Lock, error) {
 	if err := findSilentNode(nodes); err != nil {
 		return nil, err
 	}
@@ -31,7 +33,9 @@ func (r *initRequest) adoptReleasedService(nodes []adminapi.NodeStatus) (*direct
 	case id == 0 && r.previous != nil:
 		id = r.previous.ID
 	case id == 0:
-		id = directory.NewServiceID(rand.Uint64())
+		if id, err = r.deriveID(ctx); err != nil {
+			return nil, err
+		}
 	}
 	lock := r.snapshot.NewLock(r.service.Name, id)
 	if replacedID == id {
@@ -43,6 +47,17 @@ func (r *initRequest) adoptReleasedService(nodes []adminapi.NodeStatus) (*direct
 		return nil, fmt.Errorf("the nodes contradict the lock file: %w. If the service was restored since, pass --replace %s", err, r.previous.ID)
 	}
 	return lock, nil
+}
+
+// deriveID returns the id of a service of single copies. Its nodes cannot store one, so it follows from the random incarnation of an
+// instance that the service never loses. Each run of the command then gets the same id, also without the lock file.
+func (r *initRequest) deriveID(ctx context.Context) (directory.ServiceID, error) {
+	owner, _ := r.instances.GetTarget(r.snapshot.GetScheduleOwner(r.service.Name))
+	stats, err := owner.Inspector.GetStats(ctx)
+	if err != nil || stats.Incarnation == "" {
+		return 0, base.Errorf(adminapi.CodeUnreachable, `instance %s does not report its incarnation. Follow "callkernel status" before the upgrade`, owner.Name)
+	}
+	return directory.NewServiceID(xxhash.Sum64String(stats.Incarnation)), nil
 }
 
 // findReleasedID returns the id that all nodes with a record have, or 0 if no node has a record.

@@ -38,9 +38,11 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 	if onlyProblems {
 		instances = unhealthy
 	}
-	// The row of an instance that has not answered already covers the node of its name.
+	// The row of an instance that has not answered already covers the node of its name, unless that reports a further problem.
 	unhealthyNodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node adminapi.NodeStatus) bool {
-		return describeNodeProblem(node) == "" || slices.ContainsFunc(failures, func(f adminapi.Failure) bool { return f.Instance == node.Node })
+		return describeNodeProblem(node) == "" || slices.ContainsFunc(failures, func(f adminapi.Failure) bool {
+			return f.Instance == node.Node && strings.Contains(f.Error.Message, node.Result.Problem)
+		})
 	})
 	err := cmp.Or(s.printResult(instances, func(p *printer) {
 		printInstances(p, instances)

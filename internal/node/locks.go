@@ -167,7 +167,8 @@ func (n *Node) checkDevelopmentMode() error {
 	case id == 0 || isDevelopmentID == n.options.IsDevelopment || isDevelopmentID && n.options.isRecovery:
 		return nil
 	case isDevelopmentID:
-		return base.Errorf(base.CodeWrongDatabase, "%s was created with Development. Set that again, or start with an empty disk", n.getReplicaDirectory())
+		return base.Errorf(base.CodeWrongDatabase, "%s was created with Development. Set that again, or start with an empty disk. To keep the rows, "+
+			`put a "callkernel backup" of each database on that disk before you run "callkernel init"`, n.getReplicaDirectory())
 	}
 	return base.Errorf(base.CodeWrongDatabase, "%s belongs to service %s with id %s, so Development must not be set", n.getReplicaDirectory(),
 		n.options.Self.Service, id)
