@@ -247,7 +247,8 @@ func (r *initRequest) askNodes(ctx context.Context, nodes []adminapi.NodeStatus)
 	for _, node := range answered {
 		membership := node.Result.Membership
 		r.knownIDs = append(r.knownIDs, membership.Lock)
-		if hasData := slices.ContainsFunc(node.Result.Replicas, func(r base.ReplicaStats) bool { return r.HasData }); hasData && membership.Deployment == "" {
+		hasData := slices.ContainsFunc(node.Result.Replicas, func(r base.ReplicaStats) bool { return r.HasData })
+		if hasData && membership.Deployment == "" {
 			r.isAdopted = true
 		} else if membership.Formed {
 			r.knownIDs = append(r.knownIDs, membership.Deployment)

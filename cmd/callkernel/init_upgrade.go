@@ -55,7 +55,8 @@ func (r *initRequest) deriveID(ctx context.Context) (directory.ServiceID, error)
 	owner, _ := r.instances.GetTarget(r.snapshot.GetScheduleOwner(r.service.Name))
 	stats, err := owner.Inspector.GetStats(ctx)
 	if err != nil || stats.Incarnation == "" {
-		return 0, base.Errorf(adminapi.CodeUnreachable, `instance %s does not report its incarnation. Follow "callkernel status" before the upgrade`, owner.Name)
+		return 0, base.Errorf(adminapi.CodeUnreachable,
+			`instance %s does not report its incarnation. Follow "callkernel status" before the upgrade`, owner.Name)
 	}
 	return directory.NewServiceID(xxhash.Sum64String(stats.Incarnation)), nil
 }
