@@ -34,3 +34,21 @@ Only b445def9 runs beside this release. Older services stop all their nodes for 
   crashed at that moment never got the record. 5 of 400 seeds of the simulator's scenario for holds showed it. A node below the latest format now dials the first node.
 - The gate did not wait for the lock. A service that was upgraded without `init` would have run nothing, and yet have recorded format 8, which makes b445def9 report itself as outdated.
 - The simulator of Raft groups still emulated replication protocol 1 after its removal, and failed with malformed frames.
+- The fixture of format 8 was first only its database files. A single copy now commits through its log, so those opened as restored backups. The fixture includes the logs.
+
+## Evidence
+
+| Run | Result |
+|---|---|
+| `operator/rolling-upgrade`: 7 processes of b445def9 under load, kills and pauses, services in random order, with a single copy and three rollbacks | No violation |
+| Audit with `--upgrade-from b445def9`: 163,498 calls and timers, with power loss, partitions and full disks | No violation of 76 promises |
+| Testbed `upgrade` and `upgrade-replicated` from b445def9, the latter with 43,055 calls | No violation. Its slowest failover took 1.33 s |
+| The API tests and 150 simulator seeds, in a build whose gate never opens and whose codecs panic at a field of format 8 | No panic. That build predates `Meta.IsRemoved` |
+
+## Cost
+
+- An upgrade from 0579392 or older stops a whole service, and has no rollback. Calls between services wait until both are upgraded.
+- The removal deleted 556 lines of product code and added 197, most of them the same statements without their condition. The gate, the refusal and `status` added 319 and deleted 53.
+  The net gain of 93 lines is far below the estimate of 400. What remains reads stored data, or the forms that b445def9 still sends.
+- Eleven scripts lost their triggers, which needed the mixing. They assert the refusal on one shared workload.
+- Each commit gains an atomic store and a comparison, whose time was not measured.
