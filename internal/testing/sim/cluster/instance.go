@@ -77,6 +77,8 @@ type Instance struct {
 	outageCount int
 	// handleRecoveryReport is set while a recovery is requested.
 	handleRecoveryReport func(callkernel.RecoveryReport)
+	// forcesRecovery says that the previous process has refused the recovery because no peer answered.
+	forcesRecovery bool
 }
 
 // AddInstance adds a stopped instance with an empty disk.

@@ -29,9 +29,10 @@ func (p *Process) runRecovery() error {
 	}
 	instance := p.Instance
 	instance.Tracef("recovery starts")
-	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{})
-	if errors.Is(err, base.ErrNoPeerAnswered) {
-		report, err = callkernel.Recover(ctx, config, callkernel.RecoverOptions{Force: true})
+	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{Force: instance.forcesRecovery})
+	// Recover has closed the network of this process, so the next one repeats it.
+	if instance.forcesRecovery = errors.Is(err, base.ErrNoPeerAnswered); instance.forcesRecovery {
+		return nil
 	}
 	if callkernel.GetCode(err) == callkernel.CodeUnaccounted { // The handler of the report checks the periods.
 		err = nil
