@@ -74,3 +74,26 @@ func TestRedriveReplaysDecisionThatCallOutsideStepsFollowed(t *testing.T) {
 		})
 	}
 }
+
+func TestOneRedriveRepeatsAllFailuresAfterLastEffect(t *testing.T) {
+	startFailingBooking(t, newChildStep(charge, "fee", 1), newChildStep(holdTruck, "hold", 0), func(ctx context.Context, run *callkernel.Run) error {
+		return errors.Join(newChildStep(chargeUnreliably, "card", 2)(ctx, run), newChildStep(chargeUnreliably, "dock", 3)(ctx, run))
+	}).redriveAfterOutage(t).requireDone(t, 1, 2, 3)
+}
+
+func TestRedriveAfterOnAbortOmitsErrorPath(t *testing.T) {
+	var reserveCount, alertCount atomic.Int32
+	_, parent, callee := newPair(t)
+	decline := declineOnce()
+	startNode(callee, func(k *callkernel.Kernel) {
+		charge.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, decline() })
+	})
+	startNode(parent, handleSteps(newValueStep("reserve", 0, &reserveCount),
+		newStepWithFallback(newChildStep(charge, "card", 1), newValueStep("alert", 0, &alertCount), selectPrimaryError),
+	), func(k *callkernel.Kernel) {
+		book.OnAbort(k, func(context.Context, *callkernel.AbortedRun, int) (callkernel.TxFunc, error) { return nil, nil })
+	})
+	id := parent.WaitForState(kerneltest.Call(parent, book, 1), callkernel.StateFailed).CallID
+	requireDone(t, parent, book, redriveCall(t, parent, id, callkernel.RedriveOptions{}).NewCallID, 1)
+	require.Equal(t, []int32{2, 1}, []int32{reserveCount.Load(), alertCount.Load()})
+}

@@ -5,7 +5,7 @@ import os, sys
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "..", "undoing", "harness"))
 from cluster import IS_CONTROL, wait_until
 from connector_cluster import run_case
-from listings import list_open_calls, wait_for_running_call, wait_for_waiting_handler
+from listings import cancel_unless_protected, list_open_calls, wait_for_running_call, wait_for_waiting_handler
 
 
 def execute_case(cluster):
@@ -13,10 +13,8 @@ def execute_case(cluster):
     wait_for_running_call(cluster, "payments.hold")
     wait_for_waiting_handler(cluster, cluster.submit_booking("b1", detail="disable-cancel-then-await-charge"))
     for method in ("payments.charge", "*") if IS_CONTROL else ("*",):
-        exit_code = cluster.run_command("cancel", "--method", method, "--yes").returncode
-    if exit_code != 0 and not cluster.list_effects("payments", "b1"):
-        if not any(call.get("cancel_requested") for call in list_open_calls(cluster)) and len(list_open_calls(cluster)) == 3:
-            cluster.run_command("cancel", "--method", "*", "--yes", "--force").check_returncode()
+        if not cancel_unless_protected(cluster, "--method", method):
+            cluster.run_command("cancel", "--method", method, "--yes", "--force").check_returncode()
     wait_until("no open charge", lambda: not list_open_calls(cluster, "payments.charge"))
     return [], cluster.list_effects("payments", "b1")
 

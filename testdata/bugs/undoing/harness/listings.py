@@ -19,3 +19,14 @@ def wait_for_waiting_handler(cluster, call_id):
         return trace and (json.loads(trace).get("callee") or {}).get("awaited_calls")
 
     wait_until(f"the handler of {call_id} waits for a call", list_awaited_calls)
+
+
+def cancel_unless_protected(cluster, *arguments):
+    """Cancels by the filter arguments. It returns False after the refusal for DisableCancel, which must change nothing, and raises any other failure."""
+    open_ids = {call["call_id"] for call in list_open_calls(cluster)}
+    if (result := cluster.run_command("cancel", *arguments, "--yes")).returncode == 0:
+        return True
+    assert result.returncode == 1 and "handlers that have called DisableCancel" in result.stderr, result
+    uncancelled_ids = {call["call_id"] for call in list_open_calls(cluster) if not call.get("cancel_requested")}
+    assert uncancelled_ids == open_ids, f"a refused command has changed the open calls from {open_ids} to {uncancelled_ids}"
+    return False

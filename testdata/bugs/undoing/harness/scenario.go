@@ -34,7 +34,11 @@ func handleBooking(ctx context.Context, run *ck.Run, request Request) (_ ck.Comm
 		}
 		return commitEffect(request, "booked"), err
 	case "await-existing-hold":
-		return awaitExistingHold(ctx, run)
+		return awaitExistingHold(ctx, request, "a0")
+	case "disable-cancel-then-await-existing-hold":
+		if err = run.DisableCancel(ctx); err == nil {
+			return awaitExistingHold(ctx, request, "a1")
+		}
 	case "hold-then-charge":
 		if _, err = Hold.CallChild(ctx, run, "hold", request, customerKey); err == nil {
 			err = submitCall(ctx, run, Charge, request, customerKey)
@@ -59,16 +63,13 @@ func handleBooking(ctx context.Context, run *ck.Run, request Request) (_ ck.Comm
 	return commitEffect(request, "booked"), run.Sleep(ctx, "approval", time.Hour)
 }
 
-// awaitExistingHold waits for the hold that the booking a1 has submitted, and commits a fallback if that ends with an error.
-func awaitExistingHold(ctx context.Context, run *ck.Run) (ck.CommitFunc[string], error) {
-	if err := run.DisableCancel(ctx); err != nil {
-		return nil, err
-	}
-	_, err := Hold.SubmitAndWait(ctx, node, Hold.String()+"/a1", Request{"a1", "hold-and-finish"}, ck.WithOrderingKey("acme"))
+// awaitExistingHold waits for the hold that the booking submitter has submitted, and commits a fallback if that ends with an error.
+func awaitExistingHold(ctx context.Context, request Request, submitter string) (ck.CommitFunc[string], error) {
+	_, err := Hold.SubmitAndWait(ctx, node, Hold.String()+"/"+submitter, Request{submitter, "hold-and-finish"}, ck.WithOrderingKey("acme"))
 	if err == nil || ctx.Err() != nil {
 		return nil, err
 	}
-	return commitEffect(Request{Booking: "b1"}, "fallback"), nil
+	return commitEffect(request, "fallback"), nil
 }
 
 func waitForProvider(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {

@@ -1,10 +1,11 @@
 """A booking has called DisableCancel, and has submitted a charge for which it does not wait. The charge follows a running hold with its
-ordering key. The operator cancels all three with one filter. The control cancels the charge in an earlier command."""
+ordering key. The operator cancels all three with one filter, and passes --force after a refusal.
+The control cancels the charge in an earlier command."""
 import os, sys
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "harness"))
 from cluster import IS_CONTROL, wait_until
 from connector_cluster import run_case
-from listings import list_open_calls, wait_for_running_call
+from listings import cancel_unless_protected, list_open_calls, wait_for_running_call
 
 
 def execute_case(cluster):
@@ -12,8 +13,9 @@ def execute_case(cluster):
     wait_for_running_call(cluster, "payments.hold")
     cluster.wait_for_progress(cluster.submit_booking("b1", detail="disable-cancel-then-charge"), "submitted")
     for method in ("payments.charge", "*") if IS_CONTROL else ("*",):
-        cluster.run_command("cancel", "--method", method, "--yes")
-    wait_until("no open charge", lambda: not list_open_calls(cluster, "payments.charge"), 5, is_required=False)
+        if not cancel_unless_protected(cluster, "--method", method):
+            cluster.run_command("cancel", "--method", method, "--yes", "--force").check_returncode()
+    wait_until("no open charge", lambda: not list_open_calls(cluster, "payments.charge"))
     return [], cluster.list_effects("payments", "b1")
 
 
