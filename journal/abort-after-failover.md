@@ -7,7 +7,7 @@ No system can exclude that: a partitioned leader looks like a destroyed one, and
 | Option | Result |
 |---|---|
 | Always wait a minute after a failover | Needless after a crash whose process has restarted, and misses an attempt that outlasts a planned move |
-| Do not wait if the connections were closed | A proxy or a firewall closes them too |
+| Do not wait if the connections were closed, or a new one is refused | A proxy or a firewall does both too. An early hook repeats no commit but can leave outside work standing, while a late one only costs time |
 | **Wait until the previous leaders report no attempt, or their nodes have a new process, for at most a minute** | Chosen |
 
 A node's report lists the instances whose stopped kernels still have an attempt. Nothing is stored, so a node that starts during the partition knows no previous leader, and does not wait.

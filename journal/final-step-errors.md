@@ -44,6 +44,15 @@ b445def9 allowed them, one at a time. The kernel cannot end the handler from the
 The end of a wait's context is final, since handlers use it as a timeout with a fallback. A final error is `Permanent`, so returning it would fail a refund or a run past
 `DisableCancel`. Those runs retry it instead.
 
+## What a model tester found afterwards
+
+- `DisableCancel` and `ReportProgress` still returned the end of a replaced attempt. A handler took that for a cancel and released a hold, and the next attempt was done without it.
+  They now end the attempt like a step. `ReportProgress` still returns inside a `Do` and on other goroutines, where it selects no branch and blocking would leak each heartbeat.
+- The error of overlapping steps was not saved. In the next attempt the first step was replayed at once, so the second ran after its fallback, and both charged. It now fails the call.
+
+The tester then ran six processes through kills, deploys, outages, cancels, interrupted bulk cancels and re-drives, twice from b445def9 with takeovers in both directions.
+None of 3,984 calls in four runs charged twice, lost a refund or a hook, or stayed open. Four cancels missed a re-drive while b445def9 nodes still ran, which is that release's behaviour.
+
 ## Runs of b445def9
 
 No stored field is new, so both releases can run an instance in turn.
@@ -51,7 +60,8 @@ No stored field is new, so both releases can run an instance in turn.
 - An erased error keeps the sequence numbers of its first save and of its erasure. If a `Do` or child lies between them, the run is suspended before the retry.
   The prototype refused the re-drive of such a failed run, which left only `--force`. The same suspension serves both, and `DeclareAddedStep` ends it.
 - A saved error that is not permanent is replayed as it was. The prototype made it `Permanent`, which would have failed a refund that had collected errors.
-- A fallback outside steps after an erased error left no record. Neither release can know of it.
+- A fallback outside steps after an erased error left no record. Neither release can know of it. Suspending at every erased error was rejected: each ordinary retry leaves one,
+  so each such run, and each re-drive of an old failure, would wait for a deploy with a declaration. b445def9 itself repeats that step after its backoff, so the suspension would rarely prevent a charge.
 
 `replays/runs-of-b445def9-charge-once` runs nine handlers under each release, and moves their instance from b445def9 to this release, back, and forward again.
 

@@ -736,3 +736,23 @@ The model testers `crashes` and `members` judged these from their diffs, and had
 The audit's `mayPrecedeRelease` and the exception of `sameInstanceHolds` are gone, and the workload checks the owner of every follow-up. Random removals in the
 simulator and the testbed call `Drain`, and abandon failed calls only after its refusal. The audit still uses `ForceDrain`, since all its instances own shards.
 [fixed-shards.md](fixed-shards.md#tests) lists what the removal cost in tests.
+
+## Checks that changed with the rules of replay, cancels, clocks and SQL times
+
+A model reviewer, who had written none of them, read their differences from b445def9. Its own replacements have no second reader.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| Errors that select a fallback are `Permanent`, in Go tests and scripts | Forced, with the same assertions. Three scripts now check both kinds of error | |
+| `step_handled_errors_test.go` is deleted | Forced for four tests. **Less coverage** for two, whose behaviour still holds without a standing effect | `TestOneRedriveRepeatsAllFailuresAfterLastEffect`, `TestRedriveAfterOnAbortOmitsErrorPath` |
+| Re-drives across a standing effect expect a refusal or the kept failure | Forced. The scripts also require that no effect repeats | |
+| The generated handlers may be refused after a compensation, and fail again after an effect on an error path | **Looser** on liveness, and forced. It would accept a needless refusal, which `TestRedriveRepeatsUndoneStepsAfterLastEffect` and the `redrive` scenario do not. Stricter on safety: the exemption for both branches is gone | |
+| The workload and the crash tests have an explicit `MaxAttempts` | As strict. Only scripted tests and the generated handlers run the default | |
+| The leak check ignores a goroutine that is blocked in a step | Forced. It hides only that documented leak | |
+| Three scripts of bulk cancels end in the refusal for `DisableCancel` | **Looser:** any failure of the command passed, and none reached a hold | They require that refusal and unchanged calls. One continues with `--force`, and one first cancels a waiter that can be held |
+| The eight tests of the cancel order are deleted | Forced, with their code. The three end-to-end tests are unchanged | |
+| `old-fingerprint-false-conflict` expects `commit_unknown` | **Looser,** and a limit: the first result cannot be proven. Its control is unchanged | |
+| Two scripts of time indexes lose `+00:00` | As strict for new databases. No script measures an unconverted one | |
+| Two tests of deferred hooks are deleted, and programs declare `ResultHooks` | Forced. The rolling deploy keeps one executable, which is stricter | |
+| A timeout with a delay in `TestDeadlineCancelsOpenCall`; three fields in `TestSubmitCarriesEveryFieldOfItsCall` | Forced. A passed deadline covers the former case, and the leader sets those fields | |
+| `TestTimedOutAttemptCannotCommit` reports progress on another goroutine; `TestCancelByFilterSparesChildWhoseParentCannotBeListed` adds `--method` | The reviewer's own changes, forced by its fixes, with the same assertions | |

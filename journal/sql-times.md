@@ -31,6 +31,16 @@ The choice of a least or greatest text for the bound of a range looked deletable
 `CURRENT_DATE`, as it did before, and unconverted databases need it too. Equality with `CURRENT_DATE` still needs `date(?)`, since no text equals both a
 date and the `CURRENT_TIMESTAMP` of its midnight.
 
+## Unconverted databases
+
+They keep the wrong equality, so that is a known issue and no limit. A model reviewer looked for a safe default, by analysis only.
+
+| Option | Why not |
+|---|---|
+| Refuse each equality with a whole second | It stops every program that looks its own times up, and `ConvertTimes` is not available before format 8 |
+| Refuse it for columns with the default `CURRENT_TIMESTAMP` | It stops programs that always pass that column, and misses `SET updated_at = CURRENT_TIMESTAMP` |
+| Refuse it if the column has the other text of that time | Exact, but the search scans the table unless the column leads an index. Two earlier fixes were undone for that cost |
+
 ## Cost
 
 About 300 lines, of which 230 are the conversion, and none deleted. In an unconverted database, a function that binds a time reads `sqlite_schema` once.

@@ -26,6 +26,7 @@ The prototype sent the flag to every callee, and one of b445def9 then accepted n
 
 - Errors of steps and errors outside steps share one counter. After a long outage of a step, a single error outside steps would have failed the run. That count now starts again.
 - An attempt timeout during a `Do` is the usual form of a provider that hangs. It counts as an error of the step.
+- A child still failed after `RejectionTimeout`, so a deploy without its handler started fallbacks. A model tester found that. The child now waits, and its caller counts it as suspended.
 - A run in the backoff after crashes appeared in no count. It is now reported as suspended.
 
 ## Cost
