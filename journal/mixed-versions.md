@@ -49,6 +49,6 @@ Only b445def9 runs beside this release. Older services stop all their nodes for 
 
 - An upgrade from 0579392 or older stops a whole service, and has no rollback. Calls between services wait until both are upgraded.
 - The removal deleted 556 lines of product code and added 197, most of them the same statements without their condition. The gate, the refusal and `status` added 319 and deleted 53.
-  The net gain of 93 lines is far below the estimate of 400. What remains reads stored data, or the forms that b445def9 still sends.
+  The net reduction of 93 lines is far below the estimate of 400. What remains reads stored data, or the forms that b445def9 still sends.
 - Eleven scripts lost their triggers, which needed the mixing. They assert the refusal on one shared workload.
 - Each commit gains an atomic store and a comparison, whose time was not measured.
