@@ -36,6 +36,7 @@ type Service struct {
 	Name string `json:"name"`
 	// Replicas is the number of copies of each instance's database: 1, 2, 3 or 5. Default: the number of listed nodes, at
 	// most 3, and 3 with a DNS name. The nodes store the count, and it falls only when all their directories set a lower one.
+	// A service of one node does not open without 1, unless it sets Development.
 	Replicas int `json:"replicas,omitempty"`
 	// Instances is a fixed number of instances, at most 1024, which the service's nodes divide among themselves.
 	// They are named "SERVICE.0", "SERVICE.1" and so on, and need [OpenNode]. The number cannot change later.

@@ -78,7 +78,7 @@ type ScheduleStats = base.ScheduleStats
 //
 //	Node      string
 //	Service   string
-//	Syncs     uint64 // of the node's log and replicas; those of a single copy are in StorageStats
+//	Syncs     uint64 // of the node's log and replicas
 //	Takeovers uint64 // how often a node from OpenNode has begun to run an instance
 //	Failovers uint64 // those in which the previous leader did not hand the instance over
 //	Problem   string // why the service's instances do not exist yet, or ""

@@ -55,3 +55,5 @@ The simulator's VFS allows one connection, so there the writer makes every check
 production. `copier_test.go`, `powerloss_test.go` and the process testbed cover the copier.
 
 The copier was later removed, and rebuilt under the simulator for large commits only: see [storage isolation](storage-isolation.md).
+
+The background copy served only single copies, and was deleted with [their commit path](one-commit-path.md).

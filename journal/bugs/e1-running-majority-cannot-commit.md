@@ -1,10 +1,10 @@
-# E1: Two running nodes of three commit nothing after process crashes (open)
+# E1: Two running nodes of three commit nothing after process crashes (limit)
 
 - **Found by:** the model tester `known`.
 - **Symptom:** One node, C, is demoted, and another, A, crashes before C votes again. B and C then commit nothing until A restarts. The demotion follows a silence of 60 s,
   or of 1 to 10 s after the `Shutdown` of a node from DNS.
 - **Cause:** `mustDemote` demotes the silent voter although no spare exists. Its promotion needs both remaining voters.
-- **Test:** `testdata/bugs/known/running-majority-cannot-commit` and `history/known-demoted-voter-stall`, which are expected to fail.
+- **Test:** `testdata/bugs/known/running-majority-cannot-commit` and `history/known-demoted-voter-stall`.
 
 ## Review of the argument
 
@@ -26,3 +26,4 @@ I kept the vote of a silent node whose host refuses connections. One run each, o
 | A second one restarts without its proof | 4 of 4 instances commit | 0 of 4 within 75 s |
 
 The change was not kept. Today's stall ends when a supervisor restarts the process that has just crashed. The attempt's stall needs `callkernel force`, or the node that has long been down.
+- **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g9). The script asserts that the instance waits, and continues without a loss.

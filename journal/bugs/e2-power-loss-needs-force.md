@@ -1,9 +1,9 @@
-# E2: After a power loss, one dead host stops two intact replicas (open)
+# E2: After a power loss, one dead host stops two intact replicas (limit)
 
 - **Found by:** the model tester `known`.
 - **Symptom:** Two intact replicas commit nothing if one or both have rebooted while the third voter is down. Start that host, or run `callkernel force`.
 - **Cause:** A start without a proof needs a reply from every voter (`hasSufficientReplies`).
-- **Test:** `testdata/bugs/known/power-loss-needs-force` and `history/known-reboot-stall`, which are expected to fail.
+- **Test:** `testdata/bugs/known/power-loss-needs-force` and `history/known-reboot-stall`.
 
 ## No fix can keep G8
 
@@ -14,3 +14,4 @@ A and B then have the same disks and memory in both histories, and C is silent. 
 A's own proof does not help, since A has forgotten nothing. A bound on how long A has not heard B would rest on clocks, against G6. Only a counter outside the disk that survives a reboot could tell them apart, and the library has none.
 
 An earlier demotion of C would avoid the second script's stall, in which B reboots 5 s later. It would cause E1 after every outage of that length, and cannot precede a power loss of all three. It was not tried.
+- **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g9). The script asserts that the instance waits, and continues without a loss.

@@ -1,4 +1,4 @@
-# A single copy returns a stale page after the loss of its saved checksums (open)
+# A single copy returns a stale page after the loss of its saved checksums
 
 - **Found by:** reading, as the limit of [the sync of that file](ignored-checksums-hide-stale-page.md).
 - **Symptom:** After a lost write, `View` returns a balance of 100 that a confirmed commit had set to 40.
@@ -7,4 +7,5 @@
   A stale page that another program has then changed itself looks like any other of its writes.
 - **Attempt:** The sync has narrowed the power loss from any time before the operating system's writeback to the duration of the save.
 - **Not attempted:** Two alternating tables would cover the save, but not the other cases.
-- **Test:** `testdata/bugs/remaining/power-loss-hides-stale-page`, which is expected to fail. It puts the file's previous content back, as a power loss before its sync would.
+- **Test:** `testdata/bugs/remaining/power-loss-hides-stale-page`.
+- **Outcome:** Fixed by [one commit path](../one-commit-path.md), whose log has the checksum of the whole database.

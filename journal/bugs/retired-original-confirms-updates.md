@@ -17,3 +17,4 @@ The recovery cannot tell a partitioned original from a destroyed one either, whi
 **Test.** `testdata/bugs/remaining/retired-original-confirms-updates`.
 
 **Since then.** It is [a limit](../../docs/guarantees.md#the-limits-of-recovery), which needs `replicas: 1`. The script asserts that default, and that the recovery of a replicated instance is refused.
+- **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g8). A single copy needs `replicas: 1`, and the script asserts that default.

@@ -1,4 +1,4 @@
-# Two overwritten blocks drop the last commit (open)
+# Two overwritten blocks drop the last commit
 
 - **Found by:** reading the limits of [the repair of single words](two-damaged-blocks-drop-last-commit.md).
 - **Symptom:** A single copy starts without its last confirmed commit, and without an error. It takes a power loss before the marker after that commit is on disk, and damage to more
@@ -7,4 +7,5 @@
 - **Failed attempts:** Refusing a commit that differs from an intact parity record beyond repair also refuses plain power losses: `TestEveryCommitSurvivesPowerLossOnSystemFiles` failed
   5 of 5 runs. A second sync for the marker [fails two tests of goodput](a23-damaged-wal-commit-is-dropped.md).
 - **Not attempted:** Holding each commit's results until the next sync. It would close this, and add a sync to the latency of every commit.
-- **Test:** `testdata/bugs/remaining/two-zeroed-blocks-drop-last-commit`, which is expected to fail.
+- **Test:** `testdata/bugs/remaining/two-zeroed-blocks-drop-last-commit`.
+- **Outcome:** Fixed by a synced marker batch, as part of [one commit path](../one-commit-path.md).
