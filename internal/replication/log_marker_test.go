@@ -20,9 +20,13 @@ func TestSoleVoterRefusesZeroedLastCommitWithoutRestartProof(t *testing.T) {
 	path := filepath.Join(directory, logFileNames[1])
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	markerOffset := bytes.LastIndex(content, []byte(batchMagic)) - magicOffset
-	commitOffset := bytes.LastIndex(content[:markerOffset], []byte(batchMagic)) - magicOffset
-	clear(content[commitOffset:markerOffset])
+	hasNoRecord := func(offset int) bool { return recordKind(content[offset+batchHeaderBytes]) == recordPadding }
+	end := len(content)
+	start := bytes.LastIndex(content, []byte(batchMagic)) - magicOffset
+	for hasNoRecord(start) {
+		start, end = bytes.LastIndex(content[:start], []byte(batchMagic))-magicOffset, start
+	}
+	clear(content[start:end])
 	require.NoError(t, os.WriteFile(path, content, base.FileMode))
 	_, err = openSoleVoterLog(t, directory, func(*Options) {})
 	require.Equal(t, base.CodeCorrupt, base.GetCode(err))
