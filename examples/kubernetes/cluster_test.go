@@ -236,6 +236,9 @@ func (c *cluster) deletePod(ordinal int) {
 	if deleted.isTerminating {
 		return
 	}
+	for otherOrdinal, other := range c.pods {
+		assert.False(c.t, other.isTerminating, "pod %d is deleted while pod %d terminates", ordinal, otherOrdinal)
+	}
 	deleted.isTerminating, c.deletedOrdinals = true, append(c.deletedOrdinals, ordinal)
 	if c.killsPods {
 		c.killContainer(ordinal)
