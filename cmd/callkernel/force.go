@@ -65,7 +65,8 @@ func chooseForcedReplica(name string, replicas []adminapi.Replica) (adminapi.Rep
 	}
 	if bestIndex < 0 {
 		return adminapi.Replica{}, newExitError(exitFailure,
-			"no node that answers has data of instance %s; restore a backup and run 'callkernel recover'", name)
+			"no node that answers has data of instance %s. Start each node that still has its disk, and repeat this command. "+
+				"Only if all disks are lost, restore a backup and run 'callkernel recover'", name)
 	}
 	return replicas[bestIndex], nil
 }

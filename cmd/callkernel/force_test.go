@@ -134,3 +134,9 @@ func TestBackupOfQuarantinedReplicaRecordsTheForce(t *testing.T) {
 	d.waitForOutput("quarantined", "status")
 	require.True(t, isForcedBackup())
 }
+
+func TestForceWithoutDataAsksForSilentNodesBeforeABackup(t *testing.T) {
+	t.Parallel()
+	_, err := chooseForcedReplica("payments.0", []adminapi.Replica{{Node: "payments-2"}})
+	assert.ErrorContains(t, err, "Start each node that still has its disk")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -117,6 +118,10 @@ func formatPeriod(period callkernel.UnaccountedPeriod) string {
 // buildConfig requires an existing database, since a mistyped path must not replace the instance by an empty one.
 func (f *recoverFlags) buildConfig(ctx context.Context, c *cli) (config callkernel.Config, err error) {
 	config = callkernel.Config{Path: c.databasePath, ListenAddress: f.listenAddress, Insecure: c.isInsecure, Logger: slog.New(slog.DiscardHandler)}
+	if info, err := os.Stat(c.databasePath); err == nil && info.Size() == 0 {
+		return config, newExitError(exitFailure, "database %q is an empty file. To continue without rows, start the instance on it once, "+
+			"which creates a fenced database, and repeat this command", c.databasePath)
+	}
 	if config.Instance, err = c.readDatabaseOwner(ctx); err != nil {
 		return config, err
 	}

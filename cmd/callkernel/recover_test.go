@@ -84,4 +84,8 @@ func TestRecoverCreatesNoDatabase(t *testing.T) {
 	assert.Contains(t, d.runCLI(exitUsage, "recover").stderr, "pass --database")
 	d.runCLI(exitUsage, "recover", "--database", d.Nodes[0].Config.Path)
 	assert.NoFileExists(t, d.Nodes[0].Config.Path)
+
+	emptyPath := d.getPath("empty.db")
+	require.NoError(t, os.WriteFile(emptyPath, nil, 0o600))
+	assert.Contains(t, d.runCLI(exitFailure, "recover", "--database", emptyPath).stderr, "start the instance on it once")
 }

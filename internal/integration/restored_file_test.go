@@ -159,6 +159,24 @@ func TestBackupContinuesKnownGroupWithoutData(t *testing.T) {
 	require.Equal(t, first.Incarnation, s.recoverInstance("ledger.0").Incarnation, "the recovery can be repeated while the instance runs")
 }
 
+func TestRestoreThatLacksANodeSaysSo(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{Instances: 1})
+	s.formService(0, 1, 2)
+	backup := s.backUpRow("ledger.0")
+	s.abortNodes(1, 2)
+	s.deleteDisk(1)
+	s.deleteDisk(2)
+	s.replaceDiskWithFile(0, "ledger.0", backup)
+	s.startNodes(0, 1)
+	for index := range 2 {
+		s.waitForProblem(index, "The restored files of ledger.0 are used once every node in the directory or DNS responds, and at least 3 do")
+	}
+	s.startNodes(2)
+	s.recoverInstance("ledger.0")
+	require.Equal(t, 1, s.countBackedUpRows("ledger.0"))
+}
+
 func TestForceRestoresBackupWhileMemberIsSilent(t *testing.T) {
 	s, backup := loseDisksOneAfterAnother(t)
 	s.abortNodes(2)

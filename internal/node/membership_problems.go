@@ -102,8 +102,18 @@ func (n *Node) explainLostInstances() string {
 	if len(missing) == 0 {
 		return ""
 	}
+	if isCounted && !slices.ContainsFunc(missing, n.lacksRestoredFile) {
+		return fmt.Sprintf("The restored files of %s are used once every node in the directory or DNS responds, and at least %d do. "+
+			"Start the missing nodes, with empty disks if theirs are lost, or replace them with new ones.", formatNames(missing), n.getReplicaCount())
+	}
 	return fmt.Sprintf("No node that responds has a replica of %s. Start the nodes that have one. If every replica is lost, restore a backup, "+
-		`or an empty file in its place, or run "callkernel retire".`, formatNames(missing))
+		`or an empty file in its place on a node with an empty disk, or run "callkernel retire".`, formatNames(missing))
+}
+
+// lacksRestoredFile reports whether no node that responds has a file from which it would create the group of instance.
+func (n *Node) lacksRestoredFile(instance string) bool {
+	return !slices.Contains(n.formation.restored, instance) &&
+		!slices.ContainsFunc(n.members.listMembers(responseTimeout), func(m *member) bool { return slices.Contains(m.report.Restored, instance) })
 }
 
 func (n *Node) explainNodeShortage() string {
