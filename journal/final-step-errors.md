@@ -49,6 +49,8 @@ The end of a wait's context is final, since handlers use it as a timeout with a 
 - `DisableCancel` and `ReportProgress` still returned the end of a replaced attempt. A handler took that for a cancel and released a hold, and the next attempt was done without it.
   They now end the attempt like a step. `ReportProgress` still returns inside a `Do` and on other goroutines, where it selects no branch and blocking would leak each heartbeat.
 - The error of overlapping steps was not saved. In the next attempt the first step was replayed at once, so the second ran after its fallback, and both charged. It now fails the call.
+- A step that blocks on another goroutine keeps the locks of its handler, even deferred ones. That is a known issue. With 400 such runs in an outage, 16 restarts of the other
+  nodes took one process from 546 to 2,115 goroutines, and from 14 to 28 MiB of heap.
 
 The tester then ran six processes through kills, deploys, outages, cancels, interrupted bulk cancels and re-drives, twice from b445def9 with takeovers in both directions.
 None of 3,984 calls in four runs charged twice, lost a refund or a hook, or stayed open. Four cancels missed a re-drive while b445def9 nodes still ran, which is that release's behaviour.
