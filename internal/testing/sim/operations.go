@@ -22,7 +22,27 @@ func scheduleRandomOperation(s *simulation, duration time.Duration) func() error
 	if s.Random().IntN(3) != 0 {
 		return nil
 	}
-	return world.DrawElement[operation](s.Random(), scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn, scheduleShardMove)(s, duration)
+	selected := world.DrawElement[operation](s.Random(), scheduleRollingDeploy, scheduleScaleOut, scheduleScaleIn, scheduleShardMove, scheduleOmission)
+	return selected(s, duration)
+}
+
+// scheduleOmission lets a process briefly use a directory without another service. Its queued calls then change their routes twice.
+func scheduleOmission(s *simulation, duration time.Duration) func() error {
+	for range 4 {
+		s.scheduleAction(s.drawOffset(duration), func() error {
+			caller, omitted, entries := s.drawNode(), s.drawNode().Service, s.Directory()
+			if caller.Service == omitted {
+				return nil
+			}
+			caller.Tracef("load a directory without %s", omitted)
+			s.Counters["operation_service_omitted"]++
+			s.scheduleAction(s.drawOffset(time.Second), caller.ReloadDirectory)
+			defer s.PublishDirectory(entries)
+			s.PublishDirectory(slices.DeleteFunc(s.Directory(), func(entry callkernel.Instance) bool { return entry.Service == omitted }))
+			return caller.ReloadDirectory()
+		})
+	}
+	return nil
 }
 
 // scheduleRollingDeploy deploys the release that adds a service's methods, instance by instance. Some

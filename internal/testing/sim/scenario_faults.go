@@ -24,7 +24,7 @@ var faultsScenario = Scenario{
 		"fault_slow_cpu", "fault_failed_sync", "fault_connection_reset", "fault_partition", "fault_unreliable_link", "fault_replay", "fault_handler_exit",
 		"fault_read_error", "fault_flipped_bit", "long_view_compared", "flipped_bit_detected", "oversized_update_refused",
 		"fault_at_before_commit", "fault_at_during_sync", "fault_at_after_commit", "fault_at_after_send",
-		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled",
+		"operation_deploy", "operation_scale_in", "operation_scale_out", "operation_drain_cancelled", "operation_service_omitted",
 		"operation_shard_move_refused", "operation_drain_refused",
 		"operation_drain_completed", "operation_drain_abandoned_failures", "messages_replayed_after_gc",
 		"call_backlogged", "call_rebound", "call_rerouted", "call_resent", "status_resent", "stale_status_dropped",

@@ -8,8 +8,8 @@ var lockMutations = []mutation{
 		`case n.locks.foreignID != 0:`, `case false:`},
 	{"instance_runs_before_its_lock", "node", "checkLock",
 		`lock != nil && !lock.HasInstance(instance)`, `false && lock != nil && !lock.HasInstance(instance)`},
-	{"empty_node_joins_any_id", "node", "mayJoin",
-		`return id == 0 || id == lock.ID`, `return true`},
+	{"disk_of_other_id_is_discarded", "node", "mustDiscardRecord",
+		`if !n.holdsData() {`, `if true {`},
 	{"any_peer_id_is_accepted", "mux", "checkDeployment",
 		`expected = m.findLockedID(service)`, `expected = 0`},
 	// A missing or wrong file changes nothing on a node that has accepted a lock.
