@@ -225,6 +225,27 @@ func TestCloneDoesNotDisplaceRunningOriginal(t *testing.T) {
 	completeCall(t, caller, charge, 2)
 }
 
+func TestRecoveryOfCopyDoesNotRetireRunningOriginal(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	config := callee.Config
+	config.Path, config.ListenAddress = callee.Config.Path+".copy", kerneltest.ReserveAddress(t)
+	callee.Stop()
+	require.NoError(t, os.WriteFile(config.Path, readDatabaseFile(t, callee), 0o600))
+	callee.Start()
+	completeCall(t, caller, charge, 2)
+
+	_, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{})
+	require.ErrorContains(t, err, "this recovery would retire its database")
+	completeCall(t, caller, charge, 3)
+	require.Equal(t, []int{1, 2, 3}, listEffects(t, callee, "charge"))
+
+	callee.Stop()
+	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{})
+	require.NoError(t, err)
+	require.Len(t, report.LostEffects, 2)
+}
+
 func TestCopyFencesItsOriginalBeforeItRunsAnything(t *testing.T) {
 	ctx, caller, _ := startPair(t, handleCharge)
 	completeCall(t, caller, charge, 1)

@@ -121,7 +121,7 @@ func (m *Machine) CheckRecoveryPhase() error {
 func (m *Machine) StartCatchUp() error {
 	state := m.recovery
 	cause := m.findLossCause()
-	if err := cmp.Or(m.checkNoSuccessor(), m.checkPeerHasAnswered(cause)); err != nil {
+	if err := cmp.Or(m.checkOriginalIsStopped(), m.checkNoSuccessor(), m.checkPeerHasAnswered(cause)); err != nil {
 		return err
 	}
 	if m.loadLocalOutcomes(cause != ""); cause != "" {
@@ -137,6 +137,15 @@ func (m *Machine) StartCatchUp() error {
 	}
 	m.sendRecordQueries()
 	return nil
+}
+
+// checkOriginalIsStopped refuses the recovery of a copy while the instance runs on another database, as during a restore drill.
+func (m *Machine) checkOriginalIsStopped() error {
+	if m.recovery.Force || !m.fencing.HasFoundOriginal() {
+		return nil
+	}
+	return base.Errorf(base.CodeInvalidArgument, "another process runs instance %s at %s, and this recovery would retire its database. "+
+		"To replace that with this copy, stop the process first", m.self.Name, m.self.Address)
 }
 
 // checkNoSuccessor refuses a group that has returned after its replacement. Unlike a restored file, it does not show that an operator
