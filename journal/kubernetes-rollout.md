@@ -26,4 +26,4 @@ also refuses two terminating pods.
 Both documented procedures were run once against the real API server, controller manager, scheduler and kubectl of 1.34.3. A script replaced the kubelet, DNS and `kubectl exec`, and ran each pod as a process in a
 network namespace. So images, volume mounts, the timing of probes and `port-forward` were not tested.
 
-**Cost.** A script of 110 lines that needs `jq`, and one Deployment. `kubectl rollout status` does not support `OnDelete`.
+**Cost.** A script of 118 lines that needs `jq`, and one Deployment. `kubectl rollout status` does not support `OnDelete`.
