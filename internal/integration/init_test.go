@@ -196,19 +196,28 @@ func TestServiceWithLockNeverStartsEmpty(t *testing.T) {
 	})
 }
 
-// recoverInstances requires that every instance is fenced, and recovers it.
+// recoverInstances requires that every instance is fenced, and recovers it. An empty database does not know its predecessor, so a peer that
+// the report lists as unreachable fences it again. Only that fence gets another recovery.
 func (s *ledgerService) recoverInstances() {
 	s.t.Helper()
-	isRecovered := map[string]bool{}
+	reports := map[string]*callkernel.RecoveryReport{}
+	needsRecovery := func(replica callkernel.ReplicaStats) bool {
+		isObjector := func(peer callkernel.UnreachablePeer) bool { return strings.Contains(replica.Problem, "peer "+peer.Instance+" knows") }
+		report := reports[replica.Instance]
+		return strings.Contains(replica.Problem, "callkernel recover") && (report == nil || slices.ContainsFunc(report.UnreachablePeers, isObjector))
+	}
 	s.waitUntil("every instance is fenced and recovered", func() bool {
 		for _, node := range s.nodes {
 			for _, k := range node.ListKernels() {
-				require.True(s.t, isRecovered[k.Instance().Name], k.Instance().Name)
+				require.NotNil(s.t, reports[k.Instance().Name], k.Instance().Name)
 			}
 			for _, replica := range node.GetStats().Replicas {
-				if strings.Contains(replica.Problem, "callkernel recover") { // A peer that the recovery has not reached fences it again.
-					_, err := node.RecoverInstance(s.ctx, replica.Instance, callkernel.RecoverOptions{Timeout: 500 * time.Millisecond})
-					isRecovered[replica.Instance] = isRecovered[replica.Instance] || err == nil || errors.Is(err, callkernel.ErrUnaccounted)
+				if !needsRecovery(replica) {
+					continue
+				}
+				report, err := node.RecoverInstance(s.ctx, replica.Instance, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond})
+				if err == nil || errors.Is(err, callkernel.ErrUnaccounted) {
+					reports[replica.Instance] = &report
 				}
 			}
 		}
@@ -332,6 +341,50 @@ func TestInitRefusesAServiceThatAPeerStores(t *testing.T) {
 		s.recoverInstances()
 		require.NoError(t, s.submitFromShop(shop, "second key")(kerneltest.Timeout))
 	})
+}
+
+func TestPeerThatMissedTheRecoveryOfAnEmptyDatabaseFencesItAgain(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 1, callkernel.Service{Replicas: 1})
+	s.setDevelopment(false)
+	s.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
+	s.publishNodes(0)
+	s.startNodes(0)
+	lock := s.initLedger(0)
+	shop, shopDirectory := s.startShop(lock)
+	require.NoError(t, s.submitFromShop(shop, "key")(kerneltest.Timeout))
+
+	s.replaceDisks(0)
+	replacement, err := s.nodes[0].InitService(s.ctx, callkernel.InitOptions{Replace: getLockID(t, lock)})
+	require.NoError(t, err)
+	require.NoError(t, s.directory.SetLock(replacement))
+	report := s.recoverInstance("ledger-0") // The shop refuses the new id.
+	require.Len(t, report.UnreachablePeers, 1)
+
+	require.NoError(t, shopDirectory.SetLock(replacement))
+	waitForResult := s.submitFromShop(shop, "second key")
+	s.waitForReplicaProblem("ledger-0", "peer shop-1 knows", 1)
+	require.Empty(t, s.recoverInstance("ledger-0").UnreachablePeers)
+	require.NoError(t, waitForResult(kerneltest.Timeout))
+}
+
+func TestRecoveredInstanceAdvisesNoRecoveryDuringItsSetup(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 1, callkernel.Service{Replicas: 1})
+	s.startWithInit(0)
+	s.waitForKernels()
+	s.replaceDiskWithFile(0, "ledger-0", nil)
+	setupStarted := make(chan struct{})
+	s.configs[0].Setup = func(ctx context.Context, _ *callkernel.Kernel) error {
+		close(setupStarted)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	s.startNodes(0)
+	s.waitForReplicaProblem("ledger-0", "callkernel recover", 1)
+	s.recoverInstance("ledger-0")
+	<-setupStarted
+	require.NotContains(t, s.nodes[0].GetStats().Replicas[0].Problem, "callkernel recover")
 }
 
 func TestInitAddsAListedInstance(t *testing.T) {

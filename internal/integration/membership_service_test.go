@@ -59,7 +59,7 @@ func makeIndexes(count int) (indexes []int) {
 	return indexes
 }
 
-// newLedgerService returns stopped, unpublished nodes, which set Development until formService. With any settings.DNS,
+// newLedgerService returns stopped, unpublished nodes, which set Development until startWithInit. With any settings.DNS,
 // they are found through a DNS server of the test.
 func newLedgerService(t *testing.T, nodeCount int, settings callkernel.Service) *ledgerService {
 	if runtime.GOOS != "linux" {
@@ -160,13 +160,19 @@ func (s *ledgerService) startNodeWithFullDisk(index int) (restoreWrites func()) 
 	return func() { hasSpace.Store(true) }
 }
 
-// formService performs the documented first start on indexes.
-func (s *ledgerService) formService(indexes ...int) {
+// startWithInit performs the documented first start on indexes.
+func (s *ledgerService) startWithInit(indexes ...int) {
 	s.t.Helper()
 	s.setDevelopment(false)
 	s.publishNodes(indexes...)
 	s.startNodes(indexes...)
 	s.initLedger(indexes[0])
+}
+
+// formService is startWithInit for a service with an instance count, and waits for all copies.
+func (s *ledgerService) formService(indexes ...int) {
+	s.t.Helper()
+	s.startWithInit(indexes...)
 	s.waitForCopies(min(len(indexes), 3))
 }
 

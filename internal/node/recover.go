@@ -111,8 +111,14 @@ func (n *Node) RecoverInstance(ctx context.Context, name string, recovery base.R
 	if n.update(func() { recovered, err = n.reserveForRecovery(name, mayStop) }); err != nil {
 		return base.RecoveryReport{}, fmt.Errorf("node %s cannot recover instance %q: %w", n.options.Self.Name, name, err)
 	}
-	defer n.update(func() { recovered.isRecovering, recovered.backoffEnd = false, 0 })
-	return n.runRecovery(ctx, recovered, recovery)
+	report, err := n.runRecovery(ctx, recovered, recovery)
+	n.update(func() {
+		recovered.isRecovering, recovered.backoffEnd = false, 0
+		if recovered.wasFenced() && (err == nil || base.GetCode(err) == base.CodeUnaccounted) {
+			recovered.problem = nil // The status would otherwise advise another recovery until Setup has returned.
+		}
+	})
+	return report, err
 }
 
 // isRunningRecovered reports whether the node runs the instance on a database that has been recovered. The report of that recovery
