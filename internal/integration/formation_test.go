@@ -93,8 +93,7 @@ func TestListedInstanceIsNotCreatedAgainWithoutARestore(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 5, callkernel.Service{})
 	all := makeIndexes(5)
-	s.publishNodes(all...)
-	s.startNodes(all...)
+	s.startWithInit(all...)
 	s.waitUntil("each instance has 3 copies", func() bool {
 		return s.countKernels() == 5 && s.countReplicas(func(replica callkernel.ReplicaStats) bool { return replica.Running && replica.Copies == 3 }) == 5
 	})

@@ -49,8 +49,7 @@ func TestRemovedLineOfDeadNodeKeepsTheOtherCopies(t *testing.T) {
 func TestTwoNodesKeepTwoCopies(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 2, listedLedger)
-	s.publishNodes(0, 1)
-	s.startNodes(0, 1)
+	s.startWithInit(0, 1)
 	s.recordEntries(1)
 	require.Equal(t, 8, s.countReplicas(hasReplicaData))
 	s.abortNodes(1)

@@ -85,3 +85,54 @@ func startDrainBehindFailedCall(t *testing.T) (s *ledgerService, k *callkernel.K
 	s.waitUntil("the drain names the failed call", func() bool { return errors.Is(k.Drain(s.ctx), base.ErrFailedCalls) })
 	return s, k, failedID
 }
+
+// startCallOfDrainedInstance returns the id of a finished call of ledger-2, which is drained and stopped, and a function that unlists it.
+func startCallOfDrainedInstance(t *testing.T) (s *ledgerService, id callkernel.CallID, unlist func()) {
+	s, _ = formShardedLedger(t, 3, callkernel.Service{Replicas: 1})
+	s.waitForOpenGate()
+	k := s.nodes[2].ListKernels()[0]
+	require.NoError(t, k.Update(s.ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		id, err = recordEntry.Call(ctx, tx, 1, callkernel.WithRoutingKey(submittedKey))
+		return err
+	}))
+	_, err := recordEntry.WaitAt(s.ctx, s.nodes[0], id)
+	require.NoError(t, err)
+	require.NoError(t, k.Drain(s.ctx))
+	lock, err := k.RemoveInstance(s.ctx)
+	require.NoError(t, err)
+	s.shutDownNodes(s.ctx, 2)
+	return s, id, func() {
+		require.NoError(t, s.directory.SetLock(lock))
+		s.assignShards(s.directory, "0-1", "2-1023")
+	}
+}
+
+func TestWaitAndCancelEndWithRemovalOfInstance(t *testing.T) {
+	t.Parallel()
+	s, id, unlist := startCallOfDrainedInstance(t)
+	node, waitResult, cancelResult := s.nodes[0], make(chan error, 1), make(chan error, 1)
+	go func() {
+		_, err := recordEntry.WaitAt(s.ctx, node, id)
+		waitResult <- err
+	}()
+	go func() {
+		_, err := node.Cancel(s.ctx, id)
+		cancelResult <- err
+	}()
+	s.requireFor(500*time.Millisecond, "both wait for the listed instance", func() bool { return len(waitResult)+len(cancelResult) == 0 })
+	unlist()
+	require.ErrorIs(t, <-waitResult, callkernel.ErrCommitUnknown)
+	require.ErrorIs(t, <-cancelResult, callkernel.ErrCommitUnknown)
+}
+
+func TestCallOfRemovedInstanceIsUnknownAtNodeThatHasReadIt(t *testing.T) {
+	t.Parallel()
+	s, id, unlist := startCallOfDrainedInstance(t)
+	unlist()
+	s.waitUntil("the call is unknown", func() bool {
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		_, err := s.nodes[0].GetStatus(ctx, id)
+		return errors.Is(err, callkernel.ErrUnknownCall)
+	})
+}

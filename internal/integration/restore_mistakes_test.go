@@ -34,8 +34,7 @@ func (s *ledgerService) writeDatabaseFile(index int, instance string, content []
 func TestOfflineRecoveryRefusesInstanceThatOtherNodesRun(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 3, callkernel.Service{})
-	s.publishNodes(0, 1, 2)
-	s.startNodes(0, 1, 2)
+	s.startWithInit(0, 1, 2)
 	s.replaceDiskWithFile(0, "ledger-0", s.backUpRow("ledger-0"))
 	_, err := callkernel.Recover(s.ctx, callkernel.Config{
 		Instance: "ledger-0", Path: s.getDatabasePath(0, "ledger-0"), Directory: s.directory, Insecure: true, Logger: s.configs[0].Logger,
@@ -47,8 +46,7 @@ func TestOfflineRecoveryRefusesInstanceThatOtherNodesRun(t *testing.T) {
 func TestOfflineRecoveryOfBackupNeedsForceWhileNodesAreSilent(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 3, callkernel.Service{})
-	s.publishNodes(0, 1, 2)
-	s.startNodes(0, 1, 2)
+	s.startWithInit(0, 1, 2)
 	s.replaceDiskWithFile(0, "ledger-0", s.backUpRow("ledger-0"))
 	s.abortNodes(1, 2)
 	recoverFile := func(isForced bool) error {

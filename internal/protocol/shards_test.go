@@ -148,3 +148,44 @@ func TestSubmissionAsksFormerOwnerUntilItsKeysHaveExpired(t *testing.T) {
 	pair.runControl() // It delivers the key query, and the answer of the instance without keys.
 	requireAccepted(true, nil)
 }
+
+func TestSubmissionWaitsForFormerOwnerUntilItIsDrainedAndUnlistedOrRetired(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDrained, isListed, isRetired, isAwaited bool
+	}{
+		"listed":                 {isListed: true, isAwaited: true},
+		"drained and listed":     {isDrained: true, isListed: true, isAwaited: true},
+		"unlisted with no drain": {isAwaited: true},
+		"drained and unlisted":   {isDrained: true},
+		"retired":                {isListed: true, isRetired: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(ShortHandler)
+			pair.startCall()
+			pair.settle()
+			n, m := pair.callee, pair.callee.machine
+			entries := []directory.Instance{{Name: "callee", Service: "callee", Address: "127.0.0.1:2"}}
+			if test.isListed {
+				entries = append(entries, directory.Instance{Name: "caller", Service: "caller", Address: "127.0.0.1:1"})
+			}
+			snapshot, err := directory.New(entries...)
+			require.NoError(t, err)
+			owner := m.getPeer("caller")
+			n.runCycle(func() {
+				m.editMeta().Keys.FormerOwners = []record.FormerOwner{{Instance: "caller", Shards: parseShards(t, "0-1023")}}
+				if test.isDrained {
+					m.storeDrainState(owner.getLiveChannel(), wire.Drained)
+				}
+				if test.isRetired {
+					m.retireIncarnations(owner)
+				}
+				m.SetDirectory(snapshot)
+			})
+			isAccepted, missingOwners := m.CheckSubmission(&Draft{}, &CallRequest{Method: testMethod, IdempotencyKey: "key"}, nil)
+			require.Equal(t, !test.isAwaited, isAccepted)
+			require.Equal(t, test.isAwaited, len(missingOwners) > 0)
+			require.Equal(t, test.isAwaited, slices.Contains(m.listFormerOwnerNames(), "caller"))
+			require.Equal(t, test.isAwaited && !test.isListed, m.describeUnlistedFormerOwner() != "")
+		})
+	}
+}
