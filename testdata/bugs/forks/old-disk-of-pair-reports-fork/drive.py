@@ -21,8 +21,7 @@ def run_old_disk():
     nodes = create_nodes("payments", 3)
     pair = dns_records["payments"] = nodes[:2]
     write_directory([{**DNS_PAYMENTS, "replicas": 2}], [])
-    start_nodes(pair)
-    require_condition(init_payments() == 0, "init succeeds")
+    start_services(pair)
     leader = wait_until_stable(pair, 2)
     leader.get_value("update", Key="before")
     restored = next(node for node in pair if node is not leader)

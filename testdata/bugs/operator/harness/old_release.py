@@ -2,7 +2,6 @@
 from load import *
 
 UPGRADE_STEP = "stop all nodes of its service"
-require_init()
 
 
 def has_logged_upgrade_step(name):

@@ -11,7 +11,7 @@ def restart_nodes(nodes, clears_proofs):
 def run_reboots():
     *pair, lost_node = payments = create_nodes("payments", 3)
     write_directory([LISTED_PAYMENTS], payments)
-    start_nodes(payments)
+    start_services(payments)
     wait_until_stable(payments).get_value("update", Key="before-force")
     kill_nodes(payments)
     restart_nodes(pair, True)

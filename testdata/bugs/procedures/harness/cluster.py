@@ -73,6 +73,8 @@ def define_cluster(services, version="current", flags=()):
     for service, options in services.items():
         options = dict(options)
         node_count = options.pop("node_count")
+        if node_count == 1 and version == "current":
+            options.setdefault("replicas", 1)
         zones, service_version = options.pop("zones", None), options.pop("version", version)
         for index in range(node_count):
             name, host = f"{service}-{index + 1}", f"10.0.0.{len(nodes) + 2}"
@@ -90,17 +92,23 @@ def define_cluster(services, version="current", flags=()):
 def list_nodes(service):
     return [name for name, node in nodes.items() if node.service == service]
 
-def start_nodes(names, version=None, timeout=30):
-    """Returns whether every node serves commands within timeout."""
+def launch_nodes(names, version=None):
     for name in names:
         node = nodes[name]
         node.version = version or node.version
         with open(name + ".log", "a") as log:
             print("=== start", node.version, file=log, flush=True)
             node.process = subprocess.Popen(["ip", "netns", "exec", name, f"bin/{node.version}/node", "-name", name, "-service", node.service, "-host", node.host, *node.flags], stderr=log)
+
+def wait_until_serving(names, timeout=30):
     is_serving = lambda name: "value" in nodes[name].send_command("list", 1)
     wait_until(lambda: all(not nodes[name].is_running() or is_serving(name) for name in names), timeout, 0.02)
     return all(map(is_serving, names))
+
+def start_nodes(names, version=None, timeout=30):
+    """Returns whether every node serves commands within timeout."""
+    launch_nodes(names, version)
+    return wait_until_serving(names, timeout)
 
 def stop_nodes(names, signal_number=signal.SIGKILL):
     for name in names:
@@ -129,10 +137,6 @@ def execute_cli(*arguments, version="current", is_printed=False, input_text="", 
 def wait_until_healthy(timeout=60):
     return wait_until(lambda: all(execute_cli("status").returncode == 0 and not time.sleep(0.2) for _ in range(3)), timeout, 0.3)
 
-def require_init():
-    """Makes the nodes that start from now on wait for `callkernel init`. They set Development otherwise."""
-    os.environ["REQUIRE_INIT"] = "1"
-
 def init_services(*services):
     """Runs `callkernel init` for services, which defaults to all."""
     result = execute_cli("init", *(services or ["--all"]))
@@ -140,10 +144,14 @@ def init_services(*services):
 
 def start_cluster(services, version="current", flags=()):
     define_cluster(services, version, flags)
-    require_value(start_nodes(list(nodes)), "the nodes start")
+    start_defined_cluster()
+
+def start_defined_cluster():
+    """A node that uses Open serves commands only after `callkernel init`."""
+    launch_nodes(list(nodes))
     if current_services := sorted({node.service for node in nodes.values() if node.version == "current"}):
         init_services(*current_services)
-    require_value(wait_until_healthy(), "the cluster starts")
+    require_value(wait_until_serving(list(nodes)) and wait_until_healthy(), "the cluster starts")
 
 def find_leader(instance):
     for node in nodes.values():

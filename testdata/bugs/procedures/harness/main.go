@@ -337,7 +337,7 @@ type process interface {
 
 func openKernel(ctx context.Context, directory *ck.Directory) process {
 	exitOnError(os.MkdirAll(*nodeName, 0o700))
-	k, err := ck.Open(ctx, ck.Config{Instance: *nodeName, Path: *nodeName + "/" + *nodeName + ".db", Directory: directory, Insecure: true, Development: isDevelopment, Retention: *retention})
+	k, err := ck.Open(ctx, ck.Config{Instance: *nodeName, Path: *nodeName + "/" + *nodeName + ".db", Directory: directory, Insecure: true, Retention: *retention})
 	exitOnError(err)
 	_, err = admin.Start(k, admin.Options{AllowAnonymous: true})
 	exitOnError(err)
@@ -383,6 +383,3 @@ func main() {
 	defer cancel()
 	exitOnError(running.Shutdown(shutdownCtx))
 }
-
-// isDevelopment is false in the cases that run "callkernel init".
-var isDevelopment = os.Getenv("REQUIRE_INIT") == ""

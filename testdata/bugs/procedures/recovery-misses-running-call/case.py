@@ -14,6 +14,8 @@ def run_recovery():
         partition_nodes(list_nodes("booking"))
     restore_backup("backup.db", "booking-1", "booking.0")
     require_value(start_nodes(list_nodes("booking")), "the nodes start")
+    is_refused = lambda: "no peer has answered" in execute_cli("recover", "booking.0", "--timeout", "2s").stderr
+    require_value(IS_CONTROL or wait_until(is_refused, 30), "a recovery that reaches no peer needs --force")
     exit_code, report = recover_instance("booking.0", "--timeout", "2s", *([] if IS_CONTROL else ["--force"]))
     print_progress("recover: exit code", exit_code, summarize_report(report))
     if not IS_CONTROL:

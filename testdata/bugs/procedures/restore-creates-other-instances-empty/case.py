@@ -12,7 +12,7 @@ def restore_instances(instances):
         print_progress(f"recover {instance}: exit code {exit_code};", report["reason"])
 
 def run_restore():
-    require_init(), start_cluster({"booking": {"node_count": 1, "replicas": 1}, "payments": {"node_count": 3, "instances": 2}})
+    start_cluster({"booking": {"node_count": 1, "replicas": 1}, "payments": {"node_count": 3, "instances": 2}})
     instances, names = instances_by_service["payments"], list_nodes("payments")
     send_to_instance("booking-1", "call", method="payments.charge", requests=[{"token": f"t{index}"} for index in range(100)])
     require_value(wait_until(lambda: len(count_effects("payments")) == 100, 10), "the calls are done")

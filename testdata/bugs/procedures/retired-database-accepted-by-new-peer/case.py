@@ -5,7 +5,9 @@ def run_retirement():
     define_cluster({"front": {"node_count": 1}, "booking": {"node_count": 3, "instances": 1}, "payments": {"node_count": 1}})
     # Trigger: payments-1 has no channel to booking.0 at the retirement.
     require_value(start_nodes([name for name in nodes if IS_CONTROL or name != "payments-1"]), "the nodes start")
+    init_services("front", "booking")
     if IS_CONTROL:
+        init_services("payments")
         wait_for_final_state("booking.0", make_call("booking.0", "payments.hold", {"token": "probe"}))
     call_id = make_call("front-1", "booking.flow", {"token": "booking", "steps": [
         {"kind": "sleep", "name": "pickup", "duration_ms": 3000}, build_child_step("charge", "payments.charge", "deposit")]})
@@ -13,6 +15,7 @@ def run_retirement():
     time.sleep(0.5)
     stop_nodes(list_nodes("booking"))
     require_value(IS_CONTROL or start_nodes(["payments-1"]), "payments-1 starts")
+    init_services("payments")
     time.sleep(3)
     require_value(execute_cli("retire", "booking.0", "--yes", is_printed=True).returncode == 0, "every peer confirms the retirement")
     execute_cli("resolve", call_id, "--state", "cancelled").check_returncode()

@@ -2,7 +2,6 @@
 from cluster import *
 
 def run_retirement():
-    require_init()
     single_copy = {"node_count": 1, "replicas": 1}
     start_cluster({"front": single_copy, "booking": single_copy, "payments": {"node_count": 3, "instances": 8}})
     instances = instances_by_service["payments"]

@@ -4,13 +4,13 @@ from cluster import *
 
 def run_rollback():
     booking, (first_callee, second_callee) = Node("booking-1"), create_nodes("payments", 2)
-    write_directory([{"name": "payments", "replicas": 1}], all_nodes)
+    write_directory([SINGLE_BOOKING, SINGLE_PAYMENTS], all_nodes)
 
     def wait_until_active():
         for node in all_nodes:
             require_condition(wait_until(lambda: node.get_value("get_kernel_stats")["mode"] == "active", 20), f"{node.name} is active")
 
-    start_nodes(all_nodes), wait_until_active()
+    start_services(all_nodes), wait_until_active()
     booking.get_value("wait_for_call", CallID=booking.get_value("call", Key="order-0"))
     booking.stop_process()
     shutil.copytree(booking.shm_directory, "host-a-shm")

@@ -11,8 +11,7 @@ def run_rollbacks():
     *pair, third_node = payments = create_nodes("payments", 3)
     dns_records["payments"] = pair
     write_directory([{**DNS_PAYMENTS, "replicas": 2}], [])
-    start_nodes(pair)
-    require_condition(init_payments() == 0, "init succeeds")
+    start_services(pair)
     wait_until_stable(pair, 2).get_value("update", Key="before-snapshot")
     if not IS_CONTROL:
         take_snapshots(pair)

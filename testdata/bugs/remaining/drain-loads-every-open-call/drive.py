@@ -12,8 +12,11 @@ with Cluster() as cluster:
         assert "value" in (reply := cluster.run_operation(leader, "add_calls")), reply
     time.sleep(25)  # The runs start, and leave memory after 5 s.
     initial_mib = cluster.run_operation(leader, "measure_heap")["value"]
+    drain_thread = threading.Thread(target=lambda: print("Drain:", cluster.run_operation(leader, "drain")), daemon=True)
     if not IS_CONTROL:
-        threading.Thread(target=lambda: print("Drain:", cluster.run_operation(leader, "drain")), daemon=True).start()
+        drain_thread.start()
+        drain_thread.join(0.2)
+        assert drain_thread.is_alive(), "Drain has returned instead of waiting for the open calls"
     peak_mib, deadline = 0, time.monotonic() + 8
     while time.monotonic() < deadline:
         peak_mib = max(peak_mib, cluster.run_operation(leader, "measure_heap")["value"])

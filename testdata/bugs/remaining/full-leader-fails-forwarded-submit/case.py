@@ -20,7 +20,7 @@ def run_submissions():
     define_cluster({"payments": {"node_count": 3, "instances": 1}})
     for name in nodes:
         execute_shell(f"mkdir {name} && mount -t tmpfs -o size=200m tmpfs {name}")
-    require_value(start_nodes(list(nodes)), "the nodes start")
+    start_defined_cluster()
     # The instance can move before a Submit fails, so the fault is repeated.
     return {"has_failed": False}, {"has_failed": any(map(submit_with_full_disk, range(1 if IS_CONTROL else 6)))}
 

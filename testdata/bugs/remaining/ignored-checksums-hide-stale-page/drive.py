@@ -1,4 +1,4 @@
-"""The disk of a single copy loses the write of one page. Another program then writes to the stopped database, so PATH-checksums is ignored.
+"""The disk of a single copy loses the write of one page. Another program then writes to the stopped database.
 The control omits that program."""
 import contextlib, os, sqlite3
 from cluster import IS_CONTROL, Cluster, report_result
@@ -22,6 +22,6 @@ with Cluster([NODE]) as cluster:
     if not IS_CONTROL:
         with contextlib.closing(sqlite3.connect(database_path)) as connection:
             connection.execute("CREATE TABLE notes (body)")
-    reply = cluster.send_request(NODE, "view", sql="SELECT balance FROM accounts") if cluster.try_start(NODE) else {}
-expected = "balance 40, or an error"
-report_result(expected, expected if reply.get("value", [[40]]) == [[40]] else f"balance {reply['value'][0][0]}")
+    reply = cluster.send_request(NODE, "view", sql="SELECT balance FROM accounts") if cluster.try_start(NODE) else {"error": cluster.read_log(NODE)}
+expected = "balance 40, or the error corrupt"
+report_result(expected, expected if reply.get("value") == [[40]] or "corrupt" in reply.get("error", "") else reply)

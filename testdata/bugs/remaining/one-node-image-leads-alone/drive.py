@@ -8,7 +8,7 @@ def run_old_image():
     payments = create_nodes("payments", 3)
     restored = payments[0]
     write_directory([{**LISTED_PAYMENTS, "replicas": 1}], [restored])
-    restored.start_process()
+    start_services([restored])
     restored.get_value("update", Key="before-image")
     restored.stop_process()
     shutil.copytree(restored.data_directory, "image")

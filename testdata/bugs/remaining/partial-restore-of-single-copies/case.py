@@ -3,7 +3,6 @@ starts first. The control restores all."""
 from cluster import *
 
 def run_restore():
-    require_init()
     start_cluster({"payments": {"node_count": 6, "replicas": 1}})
     names = list_nodes("payments")
     for name in names:

@@ -5,7 +5,7 @@ from cluster import *
 
 INSTANCE_COUNT = 12
 names = [f"payments-{index}" for index in range(6)]
-set_up_environment()
+set_up_environment(), require_init()
 write_directory([build_dns_service("payments", INSTANCE_COUNT)])
 create_pods(names)
 init_service("payments")

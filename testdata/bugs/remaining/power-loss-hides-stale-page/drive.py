@@ -1,6 +1,6 @@
-"""The disk of a single copy loses the write of one page. A power loss then discards the unsynced PATH-checksums.
-The control keeps that file."""
-import os, pathlib
+"""The disk of a single copy loses the write of one page. A power loss then discards its restart proof and its unsynced WAL.
+The control omits the power loss."""
+import os, pathlib, subprocess
 from cluster import IS_CONTROL, Cluster, report_result
 
 NODE = "payments-1"
@@ -20,7 +20,9 @@ with Cluster([NODE]) as cluster:
         assert old_page != os.pread(file.fileno(), page_bytes, offset), f"page_number={page_number} was not checkpointed"
         os.pwrite(file.fileno(), old_page, offset)
     if not IS_CONTROL:
-        pathlib.Path(database_path + "-checksums").unlink(missing_ok=True)
-    reply = cluster.send_request(NODE, "view", sql="SELECT balance FROM accounts") if cluster.try_start(NODE) else {}
-expected = "balance 40, or an error"
-report_result(expected, expected if reply.get("value", [[40]]) == [[40]] else f"balance {reply['value'][0][0]}")
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)  # The mount namespace is that of run_case.sh.
+        for suffix in ("-wal", "-shm"):
+            pathlib.Path(database_path + suffix).unlink(missing_ok=True)
+    reply = cluster.send_request(NODE, "view", sql="SELECT balance FROM accounts") if cluster.try_start(NODE) else {"error": cluster.read_log(NODE)}
+expected = "balance 40, or the error corrupt"
+report_result(expected, expected if reply.get("value") == [[40]] or "corrupt" in reply.get("error", "") else reply)

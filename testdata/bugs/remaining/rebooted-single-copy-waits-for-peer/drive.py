@@ -7,7 +7,7 @@ def run_reboot():
     is_refused = is_single_copy_refused()
     payments, booking, audit = Node("payments-1"), Node("booking-1"), Node("audit-1")
     write_directory([{"name": node.service, "replicas": 1} for node in all_nodes], all_nodes)
-    start_nodes(all_nodes)
+    start_services(all_nodes)
     for caller in (booking, audit):
         caller.get_value("submit_and_wait", Key="before-" + caller.name)
     if not IS_CONTROL:

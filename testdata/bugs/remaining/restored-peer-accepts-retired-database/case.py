@@ -8,7 +8,6 @@ def retire_booking():
     return execute_cli("retire", "booking.0", "--yes", is_printed=True).returncode == 0
 
 def run_restore():
-    require_init()
     single_copy = {"node_count": 1, "replicas": 1}
     start_cluster({"front": single_copy, "booking": {"node_count": 3, "instances": 1}, "payments": single_copy})
     wait_for_final_state("booking.0", make_call("booking.0", "payments.hold", {"token": "probe"}))

@@ -19,7 +19,7 @@ var (
 func openNode(ctx context.Context, directory *ck.Directory) process {
 	var err error
 	node, err = ck.OpenNode(ctx, ck.NodeConfig{
-		Name: *nodeName, DataDirectory: *nodeName, Directory: directory, Insecure: true, Development: true, Retention: *retention, Setup: setUpKernel,
+		Name: *nodeName, DataDirectory: *nodeName, Directory: directory, Insecure: true, Retention: *retention, Setup: setUpKernel,
 	})
 	exitOnError(err)
 	_, err = admin.StartNode(node, admin.Options{AllowAnonymous: true})

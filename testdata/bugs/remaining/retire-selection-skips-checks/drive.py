@@ -3,8 +3,8 @@ from cluster import *
 
 def run_retirement():
     payments, booking = create_nodes("payments", 3), Node("booking-1")
-    write_directory([LISTED_PAYMENTS], all_nodes)
-    start_nodes(all_nodes)
+    write_directory([LISTED_PAYMENTS, SINGLE_BOOKING], all_nodes)
+    start_services(all_nodes)
     leader = wait_until_stable(payments)
     booking.get_value("wait_for_call", CallID=booking.get_value("call", Key="order-1"))
     kill_nodes([leader, next(node for node in payments if node is not leader)])

@@ -24,7 +24,8 @@ def run_recovery():
     restore_network()
     original.get_value("update", Key="after-recovery")
     result = booking.send_command("wait_for_call", 30, CallID=booking.get_value("call", Key="order-2"))
-    actual = {"is_single_copy_refused": is_refused, "is_recovery_refused": "would retire" in recovery.stderr, "original_serves": "value" in result}
+    actual = {"is_single_copy_refused": is_refused, "is_recovery_refused": recovery.returncode != 0 and "would retire" in recovery.stderr,
+              "original_serves": "value" in result}
     return all(actual.values()), dict.fromkeys(actual, True), actual
 
 run_case(run_recovery)

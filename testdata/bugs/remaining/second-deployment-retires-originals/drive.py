@@ -31,6 +31,10 @@ def run_recovery():
         keys = (leader := find_leader(dns_records["payments"])) and leader.list_keys(2)
         return keys and "order-3" in keys and sorted(keys)
     keys = wait_until(list_keys, 60)
+    replacement = run_cli("init", "payments", "--replace", original_id, "--wait", "20s")
+    require_condition(replacement.returncode != 0 and "these nodes hold replicas" in replacement.stdout and original_id in lock_path.read_text(),
+                      f"init --replace is refused while the original nodes answer: {replacement.stdout}")
+    keys = keys and wait_until(list_keys, 10)
     log_cli_output("status", "--service", "payments")
     return keys == ["order-1", "order-2", "order-3"], "the original instance serves all three orders", f"View={keys}"
 

@@ -8,7 +8,7 @@ def force_instance():
 def run_forces():
     payments = create_nodes("payments", 3)
     write_directory([LISTED_PAYMENTS], payments)
-    start_nodes(payments)
+    start_services(payments)
     first = wait_until_stable(payments)
     first.get_value("update", Key="before")
     second, third = (node for node in payments if node is not first)

@@ -7,7 +7,7 @@ def run_rollback():
     is_refused = is_single_copy_refused()
     moved, *others = payments = create_nodes("payments", 3)
     write_directory([LISTED_PAYMENTS], payments)
-    start_nodes(payments)
+    start_services(payments)
     wait_until_stable(payments).get_value("update", Key="host-a-row")
     moved.stop_process()
     shutil.copytree(moved.data_directory, "snapshot"), shutil.copytree(moved.shm_directory, "host-a-shm")

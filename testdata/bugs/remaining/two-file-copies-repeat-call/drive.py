@@ -6,8 +6,8 @@ from cluster import *
 
 def run_restores():
     booking, payments = Node("booking-1"), Node("payments-1")
-    write_directory([], all_nodes)
-    start_nodes(all_nodes, "-release", "finishing")
+    write_directory([SINGLE_BOOKING, SINGLE_PAYMENTS], all_nodes)
+    start_services(all_nodes, "-release", "finishing")
     booking.get_value("submit_and_wait", Key="warm-up")
     payments.stop_process(signal.SIGTERM)
     call_id = booking.get_value("call", Method="workflow", Key="order-1")

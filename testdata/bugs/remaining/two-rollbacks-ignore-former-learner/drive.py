@@ -13,7 +13,7 @@ def list_learners(nodes):
 def run_rollbacks():
     *pair, third_node = payments = create_nodes("payments", 3)
     write_directory([LISTED_PAYMENTS], payments)
-    start_nodes(payments)
+    start_services(payments)
     wait_until_stable(payments).get_value("update", Key="before-snapshot")
     if IS_CONTROL:
         take_snapshots(pair)
@@ -34,7 +34,8 @@ def run_rollbacks():
     third_node.start_process()
     time.sleep(6)
     log_cli_output("status")
-    log_event(f"View after the third node has returned: {(leader := find_leader(payments)) and leader.list_keys(2)}")
-    return not keys or "after-snapshot" in keys, "the instance waits, or View has the row after-snapshot", f"View={keys}"
+    views = [keys, (leader := find_leader(payments)) and leader.list_keys(2)]
+    return (all(view is None or "after-snapshot" in view for view in views), "the instance waits, or View has the row after-snapshot",
+            f"Views before and after the third node has returned={views}")
 
 run_case(run_rollbacks)

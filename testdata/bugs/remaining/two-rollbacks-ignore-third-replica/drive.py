@@ -10,7 +10,7 @@ def take_snapshots(nodes):
 def run_rollbacks():
     *restored_nodes, intact_node = payments = create_nodes("payments", 3)
     write_directory([LISTED_PAYMENTS], restored_nodes)
-    start_nodes(restored_nodes)
+    start_services(restored_nodes)
     wait_until_stable(restored_nodes, 2).get_value("update", Key="before-snapshot")
     if not IS_CONTROL:
         take_snapshots(restored_nodes)
@@ -31,7 +31,8 @@ def run_rollbacks():
     intact_node.start_process()
     time.sleep(6)
     log_cli_output("status")
-    log_event(f"View after the third node has returned: {(leader := find_leader(payments)) and leader.list_keys(2)}")
-    return not keys or "after-snapshot" in keys, "the instance waits, or View has the row after-snapshot", f"View={keys}"
+    views = [keys, (leader := find_leader(payments)) and leader.list_keys(2)]
+    return (all(view is None or "after-snapshot" in view for view in views), "the instance waits, or View has the row after-snapshot",
+            f"Views before and after the third node has returned={views}")
 
 run_case(run_rollbacks)

@@ -6,7 +6,7 @@ def run_rollback():
     is_refused = is_single_copy_refused()
     payments = create_nodes("payments", 3)
     write_directory([LISTED_PAYMENTS], payments)
-    start_nodes(payments)
+    start_services(payments)
     restored = wait_until_stable(payments)
     restored.send_command("submit_and_wait", Key="order-0"), time.sleep(1)
     shutil.copytree(restored.data_directory, "snapshot")  # The cluster is idle, so the copy is consistent.

@@ -12,7 +12,9 @@ def run_retirement():
     stop_nodes(["front-1"])
     require_value(wait_until(lambda: execute_cli("retire", "payments-1", "--yes").returncode == 3, 10), "retire misses front-1")
     partition_nodes(["payments-1"], ["front-1" if IS_CONTROL else "booking-1"])  # Trigger: the order of the two answers.
-    require_value(start_nodes(["payments-1", "front-1"]), "the nodes start")
+    require_value(start_nodes(["payments-1"]), "the node starts with an empty disk")
+    execute_cli("retire", "payments-1", "--yes", is_printed=True)  # It creates the successor, and still misses front-1.
+    require_value(start_nodes(["front-1"]), "front-1 starts")
     time.sleep(3)
     end_partition(["payments-1"])
     execute_cli("retire", "payments-1", "--yes", is_printed=True)

@@ -20,7 +20,7 @@ def send_once(instance, operation, statement):
     return node.send_command(operation, 1, instance=instance, statement=statement) if node else {}
 
 def run_restore():
-    require_init(), start_cluster({"payments": {"node_count": 3, "instances": 8}})
+    start_cluster({"payments": {"node_count": 3, "instances": 8}})
     instances, names = instances_by_service["payments"], list_nodes("payments")
     send_to_instance("payments.0", "call", method="payments.charge", requests=[{"token": f"t{index}"} for index in range(100)])
     require_value(wait_until(lambda: len(count_effects("payments")) == 100, 20), "the calls are done")

@@ -10,7 +10,8 @@ def run_retirement():
     destroy_nodes(["payments-1"])
     stop_nodes(["front-1"])
     require_value(wait_until(lambda: execute_cli("retire", "payments-1", "--yes").returncode == 3, 10), "retire misses front-1")
-    require_value(start_nodes(["payments-1"]), "the successor starts")
+    require_value(start_nodes(["payments-1"]), "the node starts with an empty disk")
+    execute_cli("retire", "payments-1", "--yes", is_printed=True)  # It creates the successor, and still misses front-1.
     time.sleep(3)  # The successor learns of the retirement from booking-1 before it meets front-1.
     require_value(start_nodes(["front-1"]) and make_charge("after") == "done", "the successor confirms a call")
     if not IS_CONTROL:  # Trigger.

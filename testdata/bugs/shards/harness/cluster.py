@@ -122,6 +122,13 @@ class Cluster:
             key = f"key-{self.key_count}"
             self.call_ids[node.split("-")[0], operation, key] = self.get_value(node, operation, key)
 
+    def create_key(self, node, shards):
+        """Returns an unused key whose shard is in shards."""
+        while True:
+            self.key_count += 1
+            if self.get_value(node, "shard", key := f"key-{self.key_count}") in shards:
+                return key
+
     def check_keys(self):
         """Requires that each repeated Submit returns its first call."""
         for (service, operation, key), call_id in self.call_ids.items():

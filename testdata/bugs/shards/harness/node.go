@@ -19,10 +19,11 @@ import (
 	"github.com/gulmarfreight/callkernel/admin"
 )
 
-// Both methods insert their key. hold first waits until the file "released" exists.
+// charge and hold insert their key. hold first waits until the file "released" exists. ping has no effect.
 var (
 	charge = callkernel.NewMethod[string, string]("payments", "charge")
 	hold   = callkernel.NewMethod[string, string]("payments", "hold")
+	ping   = callkernel.NewMethod[string, string]("payments", "ping")
 )
 
 func insertRow(ctx context.Context, tx *callkernel.Tx, key string) (string, error) {
@@ -33,6 +34,7 @@ func insertRow(ctx context.Context, tx *callkernel.Tx, key string) (string, erro
 func setUpKernel(ctx context.Context, k *callkernel.Kernel) error {
 	if k.Instance().Service == "payments" {
 		charge.HandleTx(k, insertRow)
+		ping.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, key string) (string, error) { return key, nil })
 		hold.Handle(k, func(ctx context.Context, _ *callkernel.Run, key string) (callkernel.CommitFunc[string], error) {
 			for _, err := os.Stat("released"); err != nil && ctx.Err() == nil; _, err = os.Stat("released") {
 				time.Sleep(20 * time.Millisecond)
@@ -61,6 +63,16 @@ func listRows(ctx context.Context, node *callkernel.Node) (map[string]json.RawMe
 	return rows, nil
 }
 
+// startSubmissions starts 2,500 concurrent submissions with keys of the shards from 512 on.
+func startSubmissions(node *callkernel.Node) {
+	for index, count := 0, 0; count < 2500; index++ {
+		if key := fmt.Sprint("waiting-", index); callkernel.GetShard(key) >= 512 {
+			count++
+			go ping.Submit(context.Background(), node, key, key, callkernel.WithRoutingKey(key))
+		}
+	}
+}
+
 func executeOperation(ctx context.Context, node *callkernel.Node, operation, key string) (any, error) {
 	switch operation {
 	case "reload":
@@ -69,6 +81,21 @@ func executeOperation(ctx context.Context, node *callkernel.Node, operation, key
 		return true, node.CheckReady()
 	case "rows":
 		return listRows(ctx, node)
+	case "shard":
+		return callkernel.GetShard(key), nil
+	case "start-submissions":
+		startSubmissions(node)
+		return true, nil
+	case "submit-and-cancel":
+		id, err := ping.Submit(ctx, node, key, key, callkernel.WithRoutingKey(key), callkernel.WithDelay(time.Hour))
+		if err == nil {
+			_, err = node.Cancel(ctx, id)
+		}
+		if err != nil {
+			return nil, err
+		}
+		status, err := node.GetStatus(ctx, id)
+		return status.State.String(), err
 	case "hold":
 		id, err := hold.Submit(ctx, node, key, key, callkernel.WithRoutingKey(key))
 		return id.String(), err

@@ -1,10 +1,11 @@
 """Each scenario attempts what release b445def9 allowed, while runs are open in every shard. It requires the refusal, and then one call
 and one row for each idempotency key. Usage: scenarios.py FUNCTION."""
-import shutil, signal, sys
+import concurrent.futures, os, shutil, signal, sys, time
 from cluster import require_condition, require_text, run_scenario, wait_until
 
 SHARDS = {"payments-1": "0-511", "payments-2": "512-1023", "payments-3": "", "payments-4": ""}
 MOVED_SHARDS = {**SHARDS, "payments-1": "0-127", "payments-2": "128-1023"}
+MERGED_SHARDS = {**SHARDS, "payments-1": "0-1023", "payments-2": ""}
 MOVE_REFUSAL = 'a shard never changes its instance; set "shards" to "0-511" on payments-1 and "512-1023" on payments-2'
 
 
@@ -70,6 +71,18 @@ def drain_owner(cluster):
     require_refused_reload(cluster, {**omit_instance("payments-2"), "payments-1": "0-1023"}, 'it omits instance "payments-2"')
     cluster.distribute_directory(SHARDS)
     cluster.check_rows(get_owner)
+
+def drain_abandoned_owner(cluster):
+    """Only the removal of a whole service drains an owner. No Submit may reach that owner afterwards, or reopen its drain."""
+    cluster.start_services(SHARDS)
+    rows, key = sorted(cluster.list_rows()), cluster.create_key("payments-1", range(512, 1024))
+    cluster.require_command(False, "owns shards 512-1023", "drain", "payments-2", "--abandon-keys")
+    cluster.require_command(True, "", "drain", "payments-2", "--abandon-service")
+    for node in ("payments-1", "payments-2"):
+        response = cluster.send_request(node, "hold", key, timeout=3)
+        require_condition("error" in response and "is_unreachable" not in response, f"Submit at {node} for the drained instance: {response}")
+    cluster.require_command(True, "", "drain", "payments-2", "--abandon-service", "--wait", "3s")
+    require_condition(sorted(cluster.list_rows()) == rows, "the drain or a Submit has changed the rows")
 
 def omit_undrained_instance(cluster):
     start_with_open_runs(cluster)
@@ -157,10 +170,8 @@ def separate_nodes(cluster):
         shutil.rmtree(node)
     cluster.check_rows(get_owner)
 
-def upgrade_after_move(cluster):
-    """Release b445def9 gives all shards of payments-2 to payments-3. The idempotency keys stay at payments-2, and are found after the upgrade."""
-    moved = {**SHARDS, "payments-2": "", "payments-3": "512-1023"}
-    cluster.start_services(SHARDS, "./old-node", replicas=1)
+def move_shards_and_upgrade(cluster, moved):
+    """Release b445def9 moves all shards of payments-2, and the idempotency keys stay there. Returns the expected owner's function."""
     earlier_keys = {key for _, _, key in cluster.call_ids}
     cluster.write_directory(moved, ["payments-2", "operator"], replicas=1)
     cluster.get_value("payments-2", "reload")
@@ -169,10 +180,20 @@ def upgrade_after_move(cluster):
     cluster.wait_until_healthy()
     cluster.init_services()
     for node in list(cluster.processes):
-        cluster.stop_node(node)
-        cluster.start_nodes([node])
-        cluster.wait_until_healthy()
+        restart_node(cluster, node)
         cluster.check_keys()
+    new_owner = next(node for node, ranges in moved.items() if ranges.endswith("1023"))
+    return lambda key, shard: get_owner(key, shard) if key in earlier_keys or shard < 512 else new_owner
+
+def restart_node(cluster, node):
+    cluster.stop_node(node)
+    cluster.start_nodes([node])
+    cluster.wait_until_healthy()
+
+def upgrade_after_move(cluster):
+    """The idempotency keys of a former owner are found after the upgrade."""
+    cluster.start_services(SHARDS, "./old-node", replicas=1)
+    get_moved_owner = move_shards_and_upgrade(cluster, {**SHARDS, "payments-2": "", "payments-3": "512-1023"})
     cluster.require_command(False, "would delete idempotency keys", "drain", "payments-2")
     cluster.stop_node("payments-2")
     remaining_keys = {key for _, key, _ in cluster.list_rows()}
@@ -180,7 +201,54 @@ def upgrade_after_move(cluster):
     require_condition("error" in cluster.send_request("payments-1", "charge", moved_key, timeout=2), "a Submit has not waited for the former owner")
     cluster.start_nodes(["payments-2"])
     cluster.submit_calls("payments-1", "charge")
-    cluster.check_rows(lambda key, shard: get_owner(key, shard) if key in earlier_keys or shard < 512 else "payments-3")
+    cluster.check_rows(get_moved_owner)
+
+def upgrade_and_stop_former_owner(cluster):
+    """Submits that wait for a former owner do not block the requests that their node forwards for a shard that never moved."""
+    cluster.start_services(SHARDS, "./old-node", replicas=1)
+    get_moved_owner = move_shards_and_upgrade(cluster, MERGED_SHARDS)
+    cluster.stop_node("payments-2", signal.SIGKILL)
+    cluster.get_value("payments-3", "start-submissions")
+    time.sleep(3)
+    response = cluster.send_request("payments-3", "submit-and-cancel", cluster.create_key("payments-3", range(512)), timeout=8)
+    require_condition(response == {"value": "cancelled"}, f"Submit, Cancel and GetStatus of a shard that never moved: {response}")
+    cluster.start_nodes(["payments-2"])
+    cluster.check_rows(get_moved_owner)
+
+def upgrade_and_remove_former_owner(cluster):
+    """The query for keys, which each start sends, does not undo a former owner's drain. A Submit that waits for it ends with its removal."""
+    cluster.start_services(SHARDS, "./old-node", replicas=1)
+    get_moved_owner = move_shards_and_upgrade(cluster, MERGED_SHARDS)
+    abandoned_keys = {key for instance, key, _ in cluster.list_rows() if instance == "payments-2"}
+    cluster.call_ids = {call: call_id for call, call_id in cluster.call_ids.items() if call[2] not in abandoned_keys}
+    cluster.require_command(True, "payments-2 is removed", "drain", "payments-2", "--abandon-keys")
+    restart_node(cluster, "payments-1")
+    cluster.stop_node("payments-2")
+    key = cluster.create_key("payments-1", range(512, 1024))
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        submission = executor.submit(cluster.get_value, "payments-1", "charge", key)
+        time.sleep(1)
+        cluster.distribute_directory({node: ranges for node, ranges in MERGED_SHARDS.items() if node != "payments-2"}, replicas=1)
+        cluster.call_ids["payments", "charge", key] = submission.result()
+    cluster.submit_calls("payments-3", "charge")
+    cluster.submit_calls("booking-1", "charge")
+    cluster.check_rows(get_moved_owner)
+
+def upgrade_and_restore_former_owner(cluster):
+    """A former owner is recovered from a backup that precedes the move. It must keep its idempotency keys, and not regain its shards."""
+    path = "payments-2/payments-2.db"
+    cluster.start_services(SHARDS, "./old-node", replicas=1)
+    cluster.require_command(True, "", "backup", "--database", path, "backup.db")
+    get_moved_owner = move_shards_and_upgrade(cluster, MERGED_SHARDS)
+    cluster.stop_node("payments-2", signal.SIGKILL)
+    shutil.rmtree("payments-2"), os.mkdir("payments-2"), shutil.copy("backup.db", path)
+    cluster.require_command(True, "", "recover", "--database", path)
+    cluster.start_nodes(["payments-2"])
+    cluster.wait_until_healthy()
+    restart_node(cluster, "payments-1")  # Its start asks the former owner whether it still has keys.
+    time.sleep(3)
+    cluster.submit_calls("booking-1", "charge")
+    cluster.check_rows(get_moved_owner)
 
 
 run_scenario(globals()[sys.argv[1]])

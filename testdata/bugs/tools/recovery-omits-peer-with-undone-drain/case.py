@@ -16,7 +16,7 @@ def run_restore():
     for entry in directory["instances"]:
         del entry["shards"]
     pathlib.Path("directory.json").write_text(json.dumps(directory))
-    require_value(start_nodes(list(nodes)) and wait_until_healthy(), "the cluster starts")
+    start_defined_cluster()
     if IS_CONTROL:
         back_up_caller()
     execute_cli("drain", "payments-2").check_returncode()

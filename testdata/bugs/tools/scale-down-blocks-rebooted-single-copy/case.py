@@ -13,7 +13,7 @@ def wait_until_declared_dead(name):
         return sum(node["state"] == "dead" for node in record["nodes"])
     assert wait_until(lambda: count_dead_nodes() == 2, 40), f"the record of {name} lacks 2 dead nodes"
 
-set_up_environment()
+set_up_environment(), require_init()
 write_directory([build_dns_service("payments", INSTANCE_COUNT, replicas=1)])
 create_pods(names)
 init_service("payments")

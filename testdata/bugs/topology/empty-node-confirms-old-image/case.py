@@ -6,8 +6,7 @@ def run_old_image():
     payments = dns_records["payments"] = create_nodes("payments", 4)
     for path in ("directory.json", "old-directory.json"):
         write_directory([{**DNS_PAYMENTS, "replicas": 1}], [], path)
-    start_nodes(payments)
-    require_condition(init_payments() == 0, "init succeeds")
+    start_services(payments), copy_locks("old-directory.json")
     restored = wait_until_stable(payments, 1)
     restored.get_value("update", Key="before-image")
     restored.stop_process(), shutil.copytree(restored.data_directory, "image"), restored.start_process()

@@ -18,8 +18,7 @@ def run_fork():
     payments = create_nodes("payments", 5)
     founders = dns_records["payments"] = payments[:1] if IS_FIRST_GROWTH else payments
     set_replica_count([], 1 if IS_FIRST_GROWTH else 3), set_replica_count([], 1, "old-directory.json")
-    start_nodes(founders)
-    require_condition(init_payments() == 0, "init succeeds")
+    start_services(founders), copy_locks("old-directory.json")
     set_replica_count(founders, 1)
     restored = wait_until_stable(founders, 1)
     restored.get_value("update", Key="before-image")

@@ -14,7 +14,7 @@ var errUnsupported = errors.New("this harness does not support the operation")
 
 func openNode(ctx context.Context, directory *ck.Directory) process {
 	node, err := ck.OpenNode(ctx, ck.NodeConfig{
-		Name: *nodeName, DataDirectory: *nodeName, Directory: directory, Insecure: true, Development: isDevelopment, Retention: *retention, Setup: registerHandlers,
+		Name: *nodeName, DataDirectory: *nodeName, Directory: directory, Insecure: true, Retention: *retention, Setup: registerHandlers,
 	})
 	exitOnError(err)
 	_, err = admin.StartNode(node, admin.Options{AllowAnonymous: true})
