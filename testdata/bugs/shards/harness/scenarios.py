@@ -222,7 +222,8 @@ def upgrade_and_remove_former_owner(cluster):
     abandoned_keys = {key for instance, key, _ in cluster.list_rows() if instance == "payments-2"}
     cluster.call_ids = {call: call_id for call, call_id in cluster.call_ids.items() if call[2] not in abandoned_keys}
     cluster.require_command(True, "payments-2 is removed", "drain", "payments-2", "--abandon-keys")
-    restart_node(cluster, "payments-1")
+    cluster.stop_node("payments-1"), cluster.start_nodes(["payments-1"])
+    time.sleep(3)
     cluster.stop_node("payments-2")
     key = cluster.create_key("payments-1", range(512, 1024))
     with concurrent.futures.ThreadPoolExecutor() as executor:

@@ -19,7 +19,7 @@ def run_restore():
     start_defined_cluster()
     if IS_CONTROL:
         back_up_caller()
-    execute_cli("drain", "payments-2").check_returncode()
+    execute_cli("drain", "payments-2", "--abandon-service").check_returncode()  # Any other complete drain is final.
     if not IS_CONTROL:  # Trigger.
         back_up_caller()
     execute_cli("drain", "payments-2", "--undo").check_returncode()
