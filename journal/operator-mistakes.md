@@ -22,7 +22,7 @@ the advice of each refusal. Each scenario ran once or twice, on loopback with li
 
 - `init`: three at once; with paused nodes; with the lock after the loss of all disks; on half-upgraded services; on an upgraded node without its volume;
   `--replace` three times, from two checkouts, and after a second loss; the replaced disk as a backup.
-- `retire`: repeated; with `KeepOldFormats`, which tells the peers and then times out; followed by a restore; two of three retired disks returning.
+- `retire`: repeated; with `KeepOldFormats`, which tells the peers and then times out; followed by a restore; racing with `recover`; two of three retired disks returning.
 - `recover` of a spare copy of a replicated instance, and one that fails because its address is in use.
 - Separating nodes from instances under load, with kills, with single copies, and back again: each of 6,820 keys had one row at its owner.
 - Single copies: `cp -a` and its advice; a move of only the database after a kill; a deleted database or log; two rollbacks to b445def9
@@ -36,4 +36,4 @@ the advice of each refusal. Each scenario ran once or twice, on loopback with li
   hit an original that a mistaken recovery has fenced.
 - If only the log of a crashed single copy is rolled back, `backup` and a start both drop the later commits of the WAL. The instance is then fenced by its peer.
 
-Not tried: nodes from DNS, a new mount or device number (the file identity omits the device), `force` after `VACUUM`, which was not needed, and a `retire` that races with `recover`.
+Not tried: nodes from DNS, a new mount or device number (the file identity omits the device), and `force` after `VACUUM`, which was not needed.

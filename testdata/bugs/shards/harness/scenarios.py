@@ -1,6 +1,6 @@
 """Each scenario attempts what release b445def9 allowed, while runs are open in every shard. It requires the refusal, and then one call
 and one row for each idempotency key. Usage: scenarios.py FUNCTION."""
-import concurrent.futures, os, shutil, signal, sys, time
+import concurrent.futures, glob, os, shutil, signal, sys, time
 from cluster import require_condition, require_text, run_scenario, wait_until
 
 SHARDS = {"payments-1": "0-511", "payments-2": "512-1023", "payments-3": "", "payments-4": ""}
@@ -147,6 +147,20 @@ def retire_owner(cluster):
     cluster.start_nodes(["payments-2"])
     wait_until("the lost database is fenced", lambda: "has given the instance generation" in cluster.run_command("status").stdout)
     require_condition(cluster.get_value("payments-2", "rows") == {}, "the retired database runs")
+
+def retire_beside_logs(cluster):
+    """Every node loses the database of the only instance, but keeps its log. With CONTROL=1, the logs are lost too."""
+    nodes = dict.fromkeys(omit_instance("payments-4"), "")
+    cluster.start_services(nodes, instances=1)
+    for node in nodes:
+        cluster.stop_node(node, signal.SIGKILL)
+        if os.environ.get("CONTROL") == "1":
+            shutil.rmtree(node)
+        for path in glob.glob(f"{node}/*.replicas/payments.0.db*"):
+            os.remove(path)
+    cluster.start_nodes(nodes)
+    wait_until("status reports the loss", lambda: "No node that responds has a" in cluster.run_command("status").stdout)
+    cluster.require_command(True, "runs with an empty database", "retire", "payments.0", "--yes", "--wait", "20s")
 
 def separate_nodes(cluster):
     """The operation that replaces moves: the instances keep their names and shards, and other nodes take them over."""
