@@ -1,7 +1,5 @@
-"""One bit of the last batch of a sole voter's replication log is flipped, and its host reboots. The control keeps the restart proof."""
+"""One bit of the last commit in a sole voter's replication log is flipped, and its host reboots. The control keeps the restart proof."""
 from cluster import *
-
-BATCH_MAGIC, MAGIC_OFFSET, BLOCK_BYTES = b"\xc7LOG", 32, 4096  # See "Formats" in docs/replication.md.
 
 def run_damage():
     node = Node("payments-1")
@@ -9,12 +7,8 @@ def run_damage():
     node.start_process()
     node.get_value("update", Key="first-row"), time.sleep(2), node.get_value("update", Key="last-row")
     node.stop_process()
-    log_path = require_condition(next((path for path in node.data_directory.rglob("log-[01]") if b"last-row" in path.read_bytes()), None), "a log has the row")
-    content = bytearray(log_path.read_bytes())
-    row_offset = content.rindex(b"last-row")
-    batch_offset = max(offset for offset in range(0, len(content), BLOCK_BYTES) if content.startswith(BATCH_MAGIC, offset + MAGIC_OFFSET))
-    require_condition(batch_offset < row_offset, "the last batch has the row")
-    content[row_offset] ^= 1
+    log_path, content, _, _ = node.find_last_commit(b"last-row")
+    content[content.rindex(b"last-row")] ^= 1
     log_path.write_bytes(content)
     if not IS_CONTROL:
         node.clear_shared_memory()
