@@ -4,6 +4,14 @@ package main
 var kernelMutations = []scriptedMutation{
 	{"TestDisableCancelOutlastsCancelRestartAndRetryLimit", mutation{"disable_cancel_is_not_saved", "protocol", "DisableCancel",
 		`m.editRun(r)`, ``}},
-	{"TestFailedSyncStopsKernelAndSendsNothing", mutation{"failed_sync_is_a_rollback", "database", "Commit",
-		`base.CodeSyncFailed, "the outcome`, `base.CodeTransactionAborted, "the outcome`}},
+	{"TestFailedSyncConfirmsAndSendsNothing", mutation{"failed_sync_is_ignored", "replication", "writeBatch",
+		`file.storeBatch(batch, rotationBytes); err != nil`, `file.storeBatch(batch, rotationBytes); false`}},
+}
+
+// databaseMutations affect only a database without a log, which no simulated instance commits to.
+var databaseMutations = []scriptedMutation{
+	{"TestOpenMakesCachedCommitDurable", mutation{"wal_of_page_cache_is_trusted", "database", "start",
+		`if err := c.rewriteWAL(); err != nil {`, `if err := error(nil); pageBytes > 0 {`}},
+	{"TestBatchOfFunctionsCostsOneSync", mutation{"wal_is_not_synced", "database/pagefile", "commitWithSync",
+		`w.layer.syncFile(w.File)`, `error(nil)`}},
 }

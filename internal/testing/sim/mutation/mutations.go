@@ -64,12 +64,12 @@ var faultMutations = []mutation{
 	{"publish_before_sync", "protocol", "Flush",
 		`m.storage.Save(changes)`, `m.storage.Save(changes)
 		for _, call := range changes.Calls { m.host.PublishCall(call) }`},
-	{"commit_without_sync", "database/pagefile", "commitWithSync",
-		`w.layer.syncFile(w.File)`, `error(nil)`},
+	{"commit_without_sync", "replication", "storeBatch",
+		`return f.WriteSynced(batch.data, f.offset)`, `_, err := f.WriteAt(batch.data, f.offset); return err`},
 	{"ack_before_commit", "protocol", "receiveStatus",
 		`m.transaction.acks =`, `m.send(s, &ack); m.flushSession(s); m.transaction.acks =`},
-	{"open_trusts_page_cache", "database", "start",
-		`if err := c.rewriteWAL(); err != nil {`, `if err := error(nil); pageBytes > 0 {`},
+	{"open_trusts_page_cache", "replication", "rewriteLastBatch",
+		`f.lastBatch = nil`, `if f.lastBatch = nil; batch != nil { return nil }`},
 	{"revision_not_saved", "protocol", "copyStatus",
 		`m.editCall(c)`, `m.saveCallImage(c); c.Revision++`},
 

@@ -27,11 +27,15 @@ func (m scriptedMutation) getTestDirectory() string {
 		return "./internal/testing/sim"
 	case slices.Contains(kernelMutations, m):
 		return "./internal/apitest"
+	case slices.Contains(databaseMutations, m):
+		return "./internal/database"
 	}
 	return "./internal/testing/sim/groups"
 }
 
-var scriptedMutations = slices.Concat(restartMutations, recordMutations, orchestratorMutations, formationMutations, kernelMutations)
+var scriptedMutations = slices.Concat(
+	restartMutations, recordMutations, orchestratorMutations, formationMutations, kernelMutations, databaseMutations,
+)
 
 var formationMutations = []scriptedMutation{
 	{"TestFirstStartWaitsForEveryReplica", mutation{"second_bootstrap", "replication", "canFormGroup",
