@@ -23,6 +23,7 @@ func (o *operator) runClone(source *backup) error {
 	if len(informed) == 0 {
 		target.HandleFence = target.Stop
 	}
+	o.clonedInstances = append(o.clonedInstances, target.Name)
 	o.allowFencesOfMoves() // The clone is a copy too.
 	files, err := o.ExtractDatabase(source.files)
 	if err != nil {

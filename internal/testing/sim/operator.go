@@ -25,6 +25,8 @@ type operator struct {
 	openLosses []*openLoss
 	// moves hold the intact databases that are still in quarantine.
 	moves []backup
+	// lostInstances and clonedInstances name the instances that have had an openLoss or a clone.
+	lostInstances, clonedInstances []string
 }
 
 type openLoss struct {
@@ -48,7 +50,7 @@ func (o *operator) addLoss(source *backup) *openLoss {
 	loss := &openLoss{
 		Loss: checker.Loss{Instance: target.Name, From: source.takenAt}, target: target, incarnation: source.incarnation, injectedAt: o.Elapsed(),
 	}
-	o.openLosses = append(o.openLosses, loss)
+	o.openLosses, o.lostInstances = append(o.openLosses, loss), append(o.lostInstances, target.Name)
 	target.onAvailable = func() { o.noteAvailable(loss) }
 	target.onHello = func(peer string) { o.checkFenceAfterHello(loss, target.Process, peer) }
 	target.HandleFence = func() {
@@ -83,10 +85,22 @@ func (o *operator) checkFenceOfMove(target *node, files disk.Snapshot) error {
 	o.Counters["move_fenced"]++
 	state, err := o.readKernelState(files)
 	// A full disk can prevent the fence from being saved.
-	if reason := state.Meta.Fence; reason != "" && !strings.Contains(reason, "and so cannot confirm") {
+	if reason := state.Meta.Fence; reason != "" && !slices.ContainsFunc(o.nodes, func(peer *node) bool { return o.explainsFence(peer, reason) }) {
 		return fmt.Errorf("the intact database of %s was fenced: %s", target.Name, reason)
 	}
 	return err
+}
+
+// explainsFence reports whether reason says that peer cannot confirm a copy, for a cause that the run has given that peer.
+func (o *operator) explainsFence(peer *node, reason string) bool {
+	objection, namesPeer := strings.CutPrefix(reason, "peer "+peer.Name+" ")
+	switch {
+	case !namesPeer || !strings.Contains(objection, "and so cannot confirm"):
+		return false
+	case strings.HasPrefix(objection, "runs on a copy too"):
+		return strings.HasPrefix(peer.FileIdentity, "copy-") || slices.Contains(o.clonedInstances, peer.Name)
+	}
+	return slices.Contains(o.lostInstances, peer.Name)
 }
 
 func (o *operator) requestRecovery(target *node) {
