@@ -191,7 +191,7 @@ func (n *Node) checkReplacement(id directory.ServiceID) error {
 // that only reports or extends lock.
 func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs []directory.ServiceID) (isApproved bool, _ error) {
 	service, replacedID := n.options.Self.Service, call.options.ReplacedID
-	if lock != nil && (replacedID == 0 || slices.Contains(lock.Replaces, replacedID)) || n.options.Environment.ServiceID != 0 {
+	if lock != nil && (replacedID == 0 || slices.Contains(lock.Replaces, replacedID)) {
 		return true, nil
 	}
 	ids, isComplete := call.probe.CollectIDs()
@@ -200,6 +200,7 @@ func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs 
 			ids[conn.report.Node] = conn.report.LockID
 		}
 	}
+	maps.DeleteFunc(ids, func(_ string, id directory.ServiceID) bool { return uint64(id) == n.options.Environment.ServiceID })
 	for _, node := range slices.Sorted(maps.Keys(ids)) {
 		if id := ids[node]; id != n.getDiskID() && (lock == nil || id != lock.ID) && !slices.Contains(replacedIDs, id) {
 			return false, base.Errorf(base.CodeWrongDatabase, "node %s knows service %s by id %s, so it is not created again. Start its nodes with "+
