@@ -1,6 +1,7 @@
 package integration_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -75,6 +76,31 @@ func TestCallerRoutesByLockIfItsDirectoryChangesInstanceCount(t *testing.T) {
 	for _, key := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
 		require.NoError(t, s.submitFromShop(shop, key)(time.Minute))
 	}
+}
+
+func TestDevelopmentCallerKeepsInstanceCountOfServiceThatItHasMet(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, listedLedger)
+	s.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}
+	s.publishNodes(0, 1, 2)
+	s.startNodes(0, 1, 2)
+	config := s.configs[0]
+	config.Name, config.Service, config.ListenAddress, config.DataDirectory = "shop-1", "shop", "", t.TempDir()
+	config.Directory, config.Setup = s.copyDirectory(), func(context.Context, *callkernel.Kernel) error { return nil }
+	runShop := func(keys ...string) (problem string) {
+		shop, err := callkernel.OpenNode(s.ctx, config)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, shop.Shutdown(context.Background())) }()
+		for _, key := range keys {
+			require.NoError(t, s.submitFromShop(shop, key)(time.Minute))
+		}
+		return shop.GetStats().Problem
+	}
+	runShop("first")
+
+	s.settings.Instances *= 2
+	s.listNodesIn(config.Directory, 0, 1, 2)
+	require.Contains(t, runShop("a", "b", "c", "d", "e", "f", "g", "h"), "The directory changes the instances of service ledger")
 }
 
 func TestDrainedNameIsFinal(t *testing.T) {

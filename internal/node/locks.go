@@ -208,7 +208,8 @@ func (n *Node) acceptLocks() {
 	}
 }
 
-// readLocks returns the locks of source. In development mode, that is one for the node's own service, which follows the directory.
+// readLocks returns the locks of source. In development mode, it derives one for the node's own service, which follows the
+// directory, and one for each other service with an instance count.
 func (n *Node) readLocks(source *directory.Snapshot) directory.Locks {
 	service := n.options.Self.Service
 	if !n.options.IsDevelopment {
@@ -220,7 +221,13 @@ func (n *Node) readLocks(source *directory.Snapshot) directory.Locks {
 	} else if lock == nil && len(names) > 0 {
 		lock = source.NewLock(service, directory.DevelopmentID)
 	}
-	return directory.Locks{service: {Lock: lock}}
+	locks := directory.Locks{service: {Lock: lock}}
+	for _, other := range source.ListServices() {
+		if other.Name != service && other.Instances > 0 {
+			locks[other.Name] = directory.LockState{Lock: source.NewLock(other.Name, directory.DevelopmentID)}
+		}
+	}
+	return locks
 }
 
 // mergeLock returns previous with an error if it contradicts received.
@@ -300,7 +307,10 @@ func getMessage(err error) string {
 func (n *Node) explainLockErrors() string {
 	locks := n.options.GetDirectory().GetLocks()
 	for _, service := range slices.Sorted(maps.Keys(locks)) {
-		if state := locks[service]; state.Err != nil && state.Lock != nil {
+		if state := locks[service]; state.Err != nil && n.options.IsDevelopment {
+			return fmt.Sprintf("The directory changes the instances of service %s, which is ignored. Restore its settings, or start "+
+				"that service and this one with empty disks.", service)
+		} else if state.Err != nil && state.Lock != nil {
 			return fmt.Sprintf("The lock file of service %s is ignored: %v. Correct the file.", service, state.Err)
 		} else if state.Err != nil {
 			return fmt.Sprintf(`The lock file of service %s is invalid: %v. Replace it with the output of "callkernel init %[1]s".`, service, state.Err)
