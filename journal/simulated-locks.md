@@ -23,6 +23,9 @@ Its first 500 seeds found four bugs.
 | After a recovery, each node that had opened the fenced database kept its backoff of up to 30 s, so the next failover stalled | The backoff ends when another node runs the instance |
 | An interrupted `init --replace` left nodes with both ids, which refused each other's links | The request reaches the nodes with the old id |
 
+A later seed found a fifth. The files of a crashed `init --replace` passed for empty restores under the old lock, so its repetition was refused.
+A node that forgets an id now also forgets those files.
+
 One planted bug survived 2,000 seeds: an empty node that joins a foreign id. It forgets that id in the next step, so the two checks mask each other.
 
 ## What removing the surveys cost

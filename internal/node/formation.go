@@ -168,6 +168,8 @@ func (n *Node) discardRecord() {
 	n.init.isDiscarding = true
 	n.setRecord(membership.Record{})
 	n.mux.LeaveDeployment()
+	// A crash while a group of that id was created leaves a file, which must not pass for a restore under the lock's id.
+	n.formation.restored = slices.DeleteFunc(n.formation.restored, func(name string) bool { return !slices.Contains(n.formation.backups, name) })
 	if n.holdsData() {
 		n.replicas.DiscardGroups()
 		n.formation.restored = nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -18,6 +19,8 @@ func (o *orchestrator) loseAllDisks() error {
 		return err
 	}
 	nodes, lostDisks := o.listNodes(), map[*machine]disk.Snapshot{}
+	// A node without a replica would rightly join a new id.
+	holder := nodes[slices.IndexFunc(nodes, func(m *machine) bool { return holdsDatabase(m.Instance, o.instanceNames[1]) })]
 	for _, m := range nodes {
 		m.Tracef("loses its disk for good")
 		killNode(m)
@@ -47,7 +50,7 @@ func (o *orchestrator) loseAllDisks() error {
 		return fmt.Errorf("after the recovery from the loss of all disks: %w", err)
 	}
 	if isReplaced && o.hasThreeNodes() {
-		if err := o.returnReplacedDisk(nodes[0], lostDisks[nodes[0]]); err != nil {
+		if err := o.returnReplacedDisk(holder, lostDisks[holder]); err != nil {
 			return fmt.Errorf("after the return of a replaced disk: %w", err)
 		}
 	}

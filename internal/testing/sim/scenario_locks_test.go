@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 )
 
 func TestLockSeedsPassAndRepeat(t *testing.T) {
@@ -55,6 +56,32 @@ func TestInitThroughOutdatedLockCreatesNothingOnEmptyDisks(t *testing.T) {
 			_, err := o.fetchLock(o.machines[0], callkernel.InitOptions{}, initTimeout)
 			return cmp.Or(checkErrorContains(err, testCase.expectedError), o.checkHoldsNoDatabase(o.machines...))
 		}), name)
+	}
+}
+
+// Every node is killed at one of its first syncs, some of which follow the creation of a database file.
+func TestInterruptedReplacementRestoresNoLeftoverFile(t *testing.T) {
+	for syncCount := 1; syncCount <= 12; syncCount++ {
+		assert.Empty(t, runOperatorScript(1, callkernel.Service{Name: "trucks", Instances: 4}, 2, func(o *orchestrator) error {
+			o.monitor.isStopped = true
+			for _, m := range o.machines {
+				m.Kill()
+				m.Disk.RestoreSnapshot(nil)
+			}
+			o.Sleep(5 * time.Second)
+			remainingCount := syncCount
+			o.ReachPoint = func(*cluster.Instance, cluster.Point) {
+				if remainingCount--; remainingCount == 0 {
+					o.machines[0].Kill()
+					o.machines[1].Kill()
+				}
+			}
+			options := callkernel.InitOptions{Replace: o.firstLock.ID.String()}
+			_, _ = o.fetchLock(o.machines[0], options, initTimeout) // The crash interrupts it.
+			o.Sleep(5 * time.Second)
+			_, err := o.repeatInit(o.drawNode, options)
+			return err
+		}), "sync %d", syncCount)
 	}
 }
 
