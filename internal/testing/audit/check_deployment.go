@@ -22,6 +22,8 @@ func (k *checker) checkRemovals(events []event) {
 		case drainFinished:
 			latest[e.Instance].drainedAt = e.Time
 			k.checkDrain(e)
+		case moveAttempted:
+			k.observe(shardMoveIsRefused, e.Instance+": "+e.Value, e.Value == "")
 		case instanceRemoved:
 			k.observe(removalStrandsNothing, e.Instance+": "+e.Value, e.Value == "")
 		case instanceAdded:

@@ -196,6 +196,7 @@ func listDeploymentCases() []violationCase {
 		{drainEndsOwnWork, plan{}, []event{removal, drained, {Kind: resultRow}}},
 		{removalStrandsNothing, plan{}, []event{removal, drained, other, {Kind: attemptStarted, Token: "b"}}},
 		{removalStrandsNothing, plan{}, []event{removal, drained, {Kind: instanceRemoved, Token: "-", Value: "1 bound call"}}},
+		{shardMoveIsRefused, plan{}, []event{{Kind: moveAttempted, Token: "-", Value: "Drain returns <nil>"}}},
 		{routingKeyHolds, plan{RoutingKey: "k"}, []event{
 			attempt, removal, drained, {Kind: instanceRemoved, Token: "-"},
 			other, {Kind: attemptStarted, Token: "b", Instance: "other"},

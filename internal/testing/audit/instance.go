@@ -184,6 +184,9 @@ func (a *application) startWorkload(ctx context.Context) error {
 	if a.Mode == loadMode {
 		return nil
 	}
+	if !a.IsOldRelease {
+		a.attemptShardMove(ctx)
+	}
 	sleep(ctx, preDrainDuration)
 	stopClients()
 	err := a.kernel.ForceDrain(ctx) // Only this drain accepts an instance with shards.

@@ -54,6 +54,7 @@ const (
 	expiredAttemptIsFenced
 	drainEndsOwnWork
 	removalStrandsNothing
+	shardMoveIsRefused
 	detachedChildContinues
 	sameInstanceHolds
 	concurrencyLimitHolds
@@ -150,6 +151,7 @@ var promiseTexts = [promiseCount]string{
 	expiredAttemptIsFenced:       "an attempt that timed out commits nothing",
 	drainEndsOwnWork:             "Drain returns after the instance's calls, timers and hooks have ended",
 	removalStrandsNothing:        "after Drain, the instance runs nothing and no peer depends on it",
+	shardMoveIsRefused:           "a node refuses a directory that moves its shards, and the drain of their owner",
 	detachedChildContinues:       "a detached child continues when its parent ends",
 	sameInstanceHolds:            "WithSameInstanceAs reaches only the instance of the earlier call",
 	concurrencyLimitHolds:        "no more attempts work at once than WithConcurrencyLimit allows",
@@ -238,7 +240,7 @@ func (r *report) isApplicable(tested promise) bool {
 		return !hasShortRetention && !r.topology.isReplicated()
 	case indexedKeyHolds:
 		return !hasShortRetention
-	case drainEndsOwnWork, removalStrandsNothing:
+	case drainEndsOwnWork, removalStrandsNothing, shardMoveIsRefused:
 		return r.topology != failoverTopology
 	case replicaLossKeepsCommits, nothingIsInDoubt, copiesAreRestored, minorityOutageIsTolerated, unknownCommitIsAtomic,
 		registersAreLinearizable, failedUpdatesAreLinearizable, queriesAreLinearizable, signalsArriveInOrder, selectionIsSaved,

@@ -50,6 +50,7 @@ const (
 	functionExited    eventKind = "function_exited" // by runtime.Goexit
 	clockStepped      eventKind = "clock_stepped"
 	drainFinished     eventKind = "drain_finished"
+	moveAttempted     eventKind = "move_attempted"   // Value describes each step that was not refused
 	commitUnknown     eventKind = "commit_unknown"   // instead of callCommitted or callRolledBack
 	cancelRequested   eventKind = "cancel_requested" // before Node.Cancel
 	registerAccessed  eventKind = "register_accessed"

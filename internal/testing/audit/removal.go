@@ -76,3 +76,20 @@ func (c *cluster) listLinks(ctx context.Context, source, target *node) ([]callke
 	err = json.Unmarshal(output, &replies)
 	return replies[0].Result, err
 }
+
+// attemptShardMove tries both ways in which release b445def9 took the shards from an instance. checkRoutingKey would find their new owner.
+func (a *application) attemptShardMove(ctx context.Context) {
+	directory := a.kernel.Config().Directory
+	entries := directory.ListInstances()
+	ownIndex := slices.IndexFunc(entries, func(entry callkernel.Instance) bool { return entry.Name == a.Name })
+	own, next := &entries[ownIndex], &entries[(ownIndex+1)%len(entries)]
+	own.Shards, next.Shards = next.Shards, own.Shards
+	var description string
+	if err := directory.ReplaceWithServices(directory.ListServices(), entries...); !errors.Is(err, callkernel.ErrInvalidArgument) {
+		description = fmt.Sprintf("ReplaceWithServices returns %v. ", err)
+	}
+	if err := a.kernel.Drain(ctx); !errors.Is(err, callkernel.ErrInvalidArgument) && !isCommitFailure(err) && ctx.Err() == nil {
+		description += fmt.Sprintf("Drain returns %v.", err)
+	}
+	a.record(event{Kind: moveAttempted, Value: description})
+}
