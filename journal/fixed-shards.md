@@ -43,9 +43,9 @@ Each peer stored a retirement in its own database, so a restore forgot it. The g
 
 ## Tests
 
-45 reproductions moved a shard, drained an owner or listed a name again. They now share ten scenarios, so they no longer have their own workloads.
+45 reproductions moved a shard, drained an owner or listed a name again. They now share scenarios, and [most](scripts-of-the-identity-rules.md) no longer have their own workloads.
 The simulator offers running nodes a directory that moves shards, and the mutation `reload_moves_shards` checks that it notices an acceptance.
-The lookup at former owners is tested by a move under b445def9 and an upgrade. Its cases with a removed or retired former owner lost their tests.
+The lookup at former owners is tested by a move under b445def9 and an upgrade.
 
 ## Cost
 
