@@ -102,8 +102,8 @@ func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) 
 		switch {
 		case waitErr == nil:
 			current = next
-		case isRepairable(err) && !errors.Is(err, waitErr):
-			return waitErr
+		case base.GetCode(err) == base.CodeMoved, isRepairable(err) && !errors.Is(err, waitErr):
+			return waitErr // CodeMoved can wrap the failure that has stopped the node, but a pinned kernel has no other node.
 		default:
 			return err
 		}
