@@ -153,7 +153,8 @@ func (m *member) swapSingleCopy(ctx context.Context, event *scenario.Event) (err
 
 // replayLog gives the database of a stopped single copy at path all its commits. One that has not started since a restore has no log.
 func replayLog(ctx context.Context, path string) error {
-	if err := replication.ReplayLog(base.GetEnvironment(ctx), path+".replicas", "", path); !errors.Is(err, replication.ErrNotSoleVoter) {
+	err := replication.ReplayLog(base.GetEnvironment(ctx), path+".replicas", "", path)
+	if !errors.Is(err, replication.ErrNotSoleVoter) && !errors.Is(err, replication.ErrNotInLog) {
 		return err
 	}
 	return nil
