@@ -57,11 +57,21 @@ func (f fileSet) checkUnchangedPages(file base.File, header *pagefile.Header) er
 	return pagefile.CheckUnchangedPages(f.readChecksumFile(), file, header)
 }
 
-// saveChecksums lets the next start of a large replica run the instance before it has read the whole file.
-func (r *Replica) saveChecksums() {
+// checkUnchangedPages is fileSet.checkUnchangedPages for a replica that was closed at its position.
+func (r *Replica) checkUnchangedPages() error {
+	err := r.file.CheckUnchangedPages(r.files.readChecksumFile(), r.position.Checksum)
+	if base.GetCode(err) == base.CodeStorageFailed { // No further attempt can succeed, and another replica can replace this one.
+		return base.Errorf(base.CodeCorrupt, "another program has written to a damaged file: %w", err)
+	}
+	return err
+}
+
+// saveChecksums does nothing unless the file exceeds minBytes. The table lets the next start of a large replica run the
+// instance before it has read the whole file, and reveals a stale page among the writes of another program.
+func (r *Replica) saveChecksums(minBytes int64) {
 	r.checksumFileMutex.Lock()
 	defer r.checksumFileMutex.Unlock()
-	if size, err := r.file.Size(); err == nil && size > verificationStepBytes && r.file.IsVerified() {
+	if size, err := r.file.Size(); err == nil && size > minBytes && r.file.IsVerified() {
 		r.files.writeChecksumFile(r.file.SaveChecksums)
 	}
 }

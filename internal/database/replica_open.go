@@ -211,7 +211,7 @@ func (r *Replica) detectForeignChanges() error {
 				result.InvalidBytes>>20, maxForeignBytes>>20)
 		default:
 			r.foreignChecksum = result.Checksum
-			return nil
+			return r.checkUnchangedPages()
 		}
 	})
 }
@@ -332,6 +332,7 @@ func (r *Replica) markClean() error {
 		return err
 	}
 	r.saveCloseRecord()
+	r.saveChecksums(0)
 	return r.files.removeFiles(currentLockSuffix)
 }
 

@@ -107,7 +107,7 @@ func TestSingleCopyDetectsLostWriteAfterPowerLoss(t *testing.T) {
 	}
 }
 
-func runOtherProgramWithoutCheckpoint(t *testing.T, path, query string) {
+func runOtherProgramWithoutCheckpoint(t testing.TB, path, query string) {
 	t.Helper()
 	other, err := openConnection(sqlite.Options{Path: path, Access: sqlite.ReadWrite, Sleep: time.Sleep})
 	require.NoError(t, err)
@@ -217,4 +217,19 @@ func TestLargeReplicaStartsFromSavedChecksums(t *testing.T) {
 	requireFailedReads(t, leader.DB)
 	leader.stop(t)
 	requireCode(t, base.CodeCorrupt, openTestReplica(t, &leader.options).finishVerification())
+}
+
+func TestReplicaDetectsLostWriteAfterAnotherProgramsWrite(t *testing.T) {
+	for _, runProgram := range []func(testing.TB, string, string){runOtherProgram, runOtherProgramWithoutCheckpoint} {
+		leader, loseUpdate := openLeaderAfterUpdate(t)
+		leader.stop(t)
+		loseUpdate()
+		runProgram(t, leader.options.Path, "CREATE TABLE notes (body)")
+		for range 2 {
+			_, err := OpenReplica(leader.options)
+			requireCode(t, base.CodeCorrupt, err)
+		}
+		require.NoError(t, Adopt(leader.options.Path, base.Environment{}))
+		require.Equal(t, "amount 1500", scanValue[string](t, openTestDB(t, Options{Path: leader.options.Path}), selectAmount))
+	}
 }

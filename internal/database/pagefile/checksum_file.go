@@ -136,11 +136,28 @@ func CheckUnchangedPages(content []byte, database base.File, header *Header) err
 		return nil
 	}
 	table := loadTable(content, buildSealID(binary.LittleEndian.Uint64(trailer[TrailerBytes-fillerBytes:]), sealedCounter))
-	return visitPages(database, header.GetPageBytes(), 2, uint32(len(table.checksums)), func(number uint32, page []byte) (bool, error) {
+	return table.checkValidPages(database, header.GetPageBytes(), len(table.checksums))
+}
+
+// CheckUnchangedPages is the function of that name for a replica that was closed at checksum. content is from SaveChecksums.
+func (f *ReplicaFile) CheckUnchangedPages(content []byte, checksum uint64) error {
+	table := loadTable(content, tableID{})
+	var combined shortChecksum
+	for index, element := range table.checksums { // The table keeps the elements of truncated pages.
+		if combined ^= element; combined == shortenChecksum(checksum) {
+			return table.checkValidPages(f.File, f.pageBytes, index+1)
+		}
+	}
+	return nil
+}
+
+// checkValidPages compares those of the pages 2 to pageCount that match their own checksums with the table.
+func (t *ChecksumTable) checkValidPages(database base.File, pageBytes, pageCount int) error {
+	return visitPages(database, pageBytes, 2, uint32(pageCount), func(number uint32, page []byte) (bool, error) {
 		if !isPageValid(number, page) {
 			return false, nil
 		}
-		return false, table.checkPage("page", int(number-1), page)
+		return false, t.checkPage("page", int(number-1), page)
 	})
 }
 
