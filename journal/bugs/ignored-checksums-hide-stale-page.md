@@ -13,3 +13,7 @@
 - **Cost:** One more sync per checkpoint of a single copy, and one more read of the file after another program's write. The throughput was not measured.
 - **Limit:** [A power loss during the save](power-loss-hides-stale-page.md), and the other cases listed there.
 - **Tests:** `TestSingleCopyDetectsLostWriteAfterPowerLoss`, `TestSingleCopyDetectsLostWriteAfterAnotherProgramsWrite`, both seen failing without the fix, and `testdata/bugs/remaining/ignored-checksums-hide-stale-page`.
+
+**Recurrence.** The script failed again once single copies committed through the log, since a replica adopted another program's writes without that comparison.
+A replica now saves the table at every clean close, and compares it before it adopts such writes (`TestReplicaDetectsLostWriteAfterAnotherProgramsWrite`).
+That table is not synced, so a power loss just after the close can still disable the comparison.
