@@ -48,20 +48,20 @@ func TestForceContinuesFromLatestOfVacuumedReplicas(t *testing.T) {
 	}
 
 	s.startAllNodes()
-	var latestIndex int
 	s.waitUntil("the nodes ask for force, and not on the outdated file", func() bool {
 		var replicas []callkernel.ReplicaStats
 		for _, node := range s.nodes {
 			replicas = append(replicas, node.GetStats().Replicas...)
 		}
-		latestIndex = slices.IndexFunc(replicas, func(replica callkernel.ReplicaStats) bool { return replica.HasRestoredFile })
+		latestIndex := slices.IndexFunc(replicas, func(replica callkernel.ReplicaStats) bool { return replica.HasRestoredFile })
 		return len(replicas) == 3 && latestIndex > 0 && !slices.ContainsFunc(replicas, func(replica callkernel.ReplicaStats) bool {
 			return replica.HasData || !strings.Contains(replica.Problem, `as VACUUM does. Start every node, and then run "callkernel force payments.0"`)
 		})
 	})
+	require.NotContains(t, s.nodes[0].GetStats().Problem, "restore a backup")
 	require.ErrorContains(t, s.nodes[0].ForceInstance(s.ctx, "payments.0"), "no usable replica")
 	s.waitUntil("the reports from before the files were opened have been replaced", func() bool {
-		return s.nodes[latestIndex].ForceInstance(s.ctx, "payments.0") == nil
+		return slices.ContainsFunc(s.nodes[1:], func(node *callkernel.Node) bool { return node.ForceInstance(s.ctx, "payments.0") == nil })
 	})
 	require.Equal(t, 3, s.chargeAmount(0, "third", 7))
 	waitForCopies()

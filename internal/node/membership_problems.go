@@ -89,7 +89,7 @@ func (n *Node) explainLostInstances() string {
 	if !isCounted && n.formation.ownCreation == 0 || isCounted && n.getTime()-n.startTime < responseTimeout {
 		return ""
 	}
-	missing := n.listMissingInstances()
+	missing := slices.DeleteFunc(n.listMissingInstances(), n.hasAnyRewrittenFile) // The problem of such a replica names the way forward.
 	if !isCounted {
 		if missing = slices.DeleteFunc(missing, func(name string) bool { return name != self }); len(missing) > 0 {
 			if awaited := n.listAwaitedNodes(); len(awaited) > 0 {
