@@ -202,7 +202,9 @@ func (s *ledgerService) recoverInstances() {
 	s.t.Helper()
 	reports := map[string]*callkernel.RecoveryReport{}
 	needsRecovery := func(replica callkernel.ReplicaStats) bool {
-		isObjector := func(peer callkernel.UnreachablePeer) bool { return strings.Contains(replica.Problem, "peer "+peer.Instance+" knows") }
+		isObjector := func(peer callkernel.UnreachablePeer) bool {
+			return strings.Contains(replica.Problem, "peer "+peer.Instance+" knows")
+		}
 		report := reports[replica.Instance]
 		return strings.Contains(replica.Problem, "callkernel recover") && (report == nil || slices.ContainsFunc(report.UnreachablePeers, isObjector))
 	}

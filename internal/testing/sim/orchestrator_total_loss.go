@@ -28,6 +28,7 @@ func (o *orchestrator) loseAllDisks() error {
 		m.Disk.LosePower()
 		m.Disk.RestoreSnapshot(nil)
 	}
+	clear(o.submissions.ids) // The idempotency keys are lost, and a repetition of an earlier load can still be scheduled.
 	o.forbidKernels("its instance has not been recovered", nodes...)
 	isReplaced := o.Random().IntN(2) == 0
 	continueService := o.restoreEmptyFiles
