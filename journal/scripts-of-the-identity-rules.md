@@ -24,7 +24,8 @@ The changes in the last column are that reviewer's own, and have no second reade
 
 | Script | Cause |
 |---|---|
-| `ignored-checksums-hide-stale-page` | **A regression.** After a lost page write and another program's write, a single copy [returned the stale value](bugs/ignored-checksums-hide-stale-page.md) |
+| `ignored-checksums-hide-stale-page` | **A regression.** After a lost page write and another program's write, a single copy [returned the stale value](bugs/ignored-checksums-hide-stale-page.md). It is fixed |
+| `checkpoint-after-crash-reports-lost-write` | It hung. **A change of behaviour:** after another program's write, the start of a single copy now waits for an older reader, as a replica's does. The script requires that warning, and then ends the read |
 | `restart-outside-dns-loses-vote` | Its check had been deleted from the harness. It is back, unchanged |
 | `reader-after-crash-before-commit-fails-open` | Its write to a running copy is refused now. It asserts that, and the row |
 | `rebooted-sole-voter-drops-last-batch` | The last batch is a marker now. It damages the last commit |

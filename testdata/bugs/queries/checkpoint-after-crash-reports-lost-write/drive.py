@@ -1,6 +1,6 @@
-"""Another program writes to a stopped single copy and reads during its start. After a crash it checkpoints with TRUNCATE.
-The control omits that checkpoint."""
-import json, sqlite3, subprocess
+"""Another program writes to a stopped single copy and reads during its start, which must wait and name that reader.
+After a crash it checkpoints with TRUNCATE. The control omits that checkpoint."""
+import json, signal, sqlite3, subprocess
 from verdict import IS_CONTROL, report_result
 
 
@@ -16,6 +16,7 @@ def run_statement(process, sql):
     return json.loads(line)["error"] or json.loads(line)["rows"]
 
 
+signal.alarm(120)  # The reads from the service have no timeout.
 service = start_service()
 assert run_statement(service, "CREATE TABLE accounts (balance); INSERT INTO accounts VALUES (100)") is None
 service.stdin.close()
@@ -27,8 +28,9 @@ reader.execute("SELECT * FROM accounts").fetchall()
 writer.execute("UPDATE accounts SET balance = 40")
 writer.close()
 service = start_service()
-assert run_statement(service, "SELECT balance FROM accounts") == [[40]]
+assert any("another program is reading" in line for line in service.stderr)
 reader.close()
+assert run_statement(service, "SELECT balance FROM accounts") == [[40]]
 service.kill()
 service.wait()
 
