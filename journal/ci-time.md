@@ -1,0 +1,17 @@
+# The duration of CI
+
+**Problem.** `.ci/run` took 26 minutes on 32 cores. Its steps ran one after another, and the simulator's race tests took about 20 minutes on one core.
+
+| Option | Result |
+|---|---|
+| Fixed sets of cores for simulated and real time | Not tried. Either set would idle once its steps had ended, and the split would not fit a machine of two cores |
+| **All steps in simulated time at once, under `SCHED_IDLE`** | Chosen. They get the CPU time that the steps in real time leave. The first run took 15 min 12 s and 309 core-minutes, beside other work |
+| **One process for each race test** of a slow package | Chosen. All nodes of a process share the mutex of the SQLite driver's allocator, which the race detector saturates. In one process, `callkerneltest` took 504 s, `database` 400 s, `sim/groups` 320 s and `apitest` 223 s |
+| One executable with a switch for each mutation | Not tried. The mutations are the largest step, but the switches would be in product code |
+
+**What failed.** The checks of the trace hashes were first in the queue of the scenarios. They use one core, and under the load of the mutations they held that queue for 10 minutes.
+They are steps of their own now. The move of the black-box tests left two mutations without their tests, which only the full run showed.
+
+**Scripts.** CI selected them through the known issues, so each fix removed its script from CI. `.ci/reproductions` keeps those, and adds the scripts of the documented limits.
+
+**Disk.** Each mutation and each script harness adds its build to Go's cache. Several full runs from different checkouts filled 68 GB.
