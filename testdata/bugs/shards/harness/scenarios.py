@@ -1,6 +1,6 @@
 """Each scenario attempts what release b445def9 allowed, while runs are open in every shard. It requires the refusal, and then one call
 and one row for each idempotency key. Usage: scenarios.py FUNCTION."""
-import concurrent.futures, glob, os, shutil, signal, sys, time
+import concurrent.futures, glob, json, os, shutil, signal, sys, time
 from cluster import require_condition, require_text, run_scenario, wait_until
 
 SHARDS = {"payments-1": "0-511", "payments-2": "512-1023", "payments-3": "", "payments-4": ""}
@@ -147,6 +147,28 @@ def retire_owner(cluster):
     cluster.start_nodes(["payments-2"])
     wait_until("the lost database is fenced", lambda: "has given the instance generation" in cluster.run_command("status").stdout)
     require_condition(cluster.get_value("payments-2", "rows") == {}, "the retired database runs")
+
+def replace_recreated_service(cluster):
+    """init has created payments anew while no copy of its lock was reachable. With CONTROL=1, "init --replace" is the first command."""
+    nodes = dict.fromkeys(omit_instance("payments-4"), "")
+    lock_path = "operator.json.payments.lock"
+    cluster.start_services(nodes, instances=1)
+    original_id = json.loads(cluster.run_command("init", "payments", "--json").stdout)[0]["id"]
+    cluster.stop_node("booking-1")
+    for node in nodes:
+        cluster.stop_node(node, signal.SIGKILL)
+        shutil.rmtree(node), os.remove(f"{node}.json.payments.lock")
+    os.rename(lock_path, "original.lock")
+    cluster.start_nodes(nodes)
+    if os.environ.get("CONTROL") != "1":
+        cluster.require_command(True, "was created", "init", "payments")
+    os.replace("original.lock", lock_path)
+    cluster.require_command(True, "", "init", "payments", "--replace", original_id)
+    cluster.distribute_locks(nodes)
+    def list_running_nodes():
+        return [node for node in nodes if cluster.send_request(node, "rows").get("value")]
+    wait_until("payments.0 runs or is fenced", lambda: list_running_nodes() or "callkernel recover" in cluster.run_command("status").stdout)
+    require_condition(not list_running_nodes(), "payments.0 runs with an empty database after init --replace, without a recovery")
 
 def retire_beside_logs(cluster):
     """Every node loses the database of the only instance, but keeps its log. With CONTROL=1, the logs are lost too."""
