@@ -336,3 +336,31 @@ func TestCalleeReportsLostEffectOfCallThatItsCallerRecovered(t *testing.T) {
 	restoreCallee()
 	requireEntries(t, recoverNode(t, callee).LostEffects, lostID)
 }
+
+func TestRecoveryOfRetiredSingleCopyNeedsForce(t *testing.T) {
+	ctx, caller, callee := startPair(t, handleCharge)
+	completeCall(t, caller, charge, 1)
+	callee.Stop()
+	retiredConfig := callee.Config
+	retiredConfig.ListenAddress = kerneltest.ReserveAddress(t)
+	successorPath := callee.Config.Path + ".successor"
+	require.NoError(t, os.WriteFile(successorPath, readDatabaseFile(t, callee), 0o600))
+	callee.Config.Path = successorPath
+	_, err := callkernel.Recover(ctx, callee.Config, callkernel.RecoverOptions{Force: true})
+	require.NoError(t, err)
+	callee.Start()
+	completeCall(t, caller, charge, 2)
+
+	_, err = callkernel.Recover(ctx, retiredConfig, callkernel.RecoverOptions{})
+	require.ErrorContains(t, err, "was replaced by incarnation")
+	require.ErrorContains(t, err, "--force")
+	completeCall(t, caller, charge, 3)
+	require.Equal(t, []int{1, 2, 3}, listEffects(t, callee, "charge"))
+
+	callee.Stop()
+	_, err = callkernel.Recover(ctx, retiredConfig, callkernel.RecoverOptions{})
+	require.ErrorContains(t, err, "was replaced by incarnation", "the successor is only stopped")
+	report, err := callkernel.Recover(ctx, retiredConfig, callkernel.RecoverOptions{Force: true})
+	require.NoError(t, err)
+	require.Len(t, report.LostEffects, 2)
+}

@@ -144,3 +144,6 @@ func IsMismatch(err error) bool {
 
 // ErrNoPeerAnswered is wrapped by the error of a recovery that reaches no peer, and therefore needs RecoverOptions.Force.
 var ErrNoPeerAnswered = errors.New("no peer has answered")
+
+// ErrDatabaseReplaced is wrapped by the error of a recovery that would retire a later database, and therefore needs RecoverOptions.Force.
+var ErrDatabaseReplaced = errors.New("this database was replaced")

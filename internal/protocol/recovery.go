@@ -148,18 +148,25 @@ func (m *Machine) checkOriginalIsStopped() error {
 		"To replace that with this copy, stop the process first", m.self.Name, m.self.Address)
 }
 
-// checkNoSuccessor refuses a group that has returned after its replacement. Unlike a restored file, it does not show that an operator
-// has given the successor up.
+// checkNoSuccessor refuses a group or a single copy that has returned after its replacement. Unlike a restored file, it does not show
+// that an operator has given the successor up.
 func (m *Machine) checkNoSuccessor() error {
-	if !m.fencing.IsReplicated || m.fencing.IsCopy() || m.recovery.Force {
+	if m.fencing.IsCopy() || m.recovery.Force {
 		return nil
+	}
+	newRefusal := func(evidence string) error {
+		return base.Errorf(base.CodeInvalidArgument, "%w %s, and its recovery would retire the later database of instance %s. Start the nodes "+
+			"of that one, and give each node of this one an empty disk. Recover with --force (RecoverOptions.Force) only if the later one is lost, "+
+			"was never created, or is to be given up", base.ErrDatabaseReplaced, evidence, m.self.Name)
 	}
 	for _, scan := range listByKey(m.recovery.scans) {
 		if hello := scan.hello; hello != nil && hello.SeenIncarnation != 0 && slices.Contains(hello.Retired, m.meta.Incarnation) {
-			return base.Errorf(base.CodeInvalidArgument, "this database of instance %s was replaced by incarnation %s, as %s knows, and the recovery "+
-				"would retire that. Start its nodes, and restart these with empty disks. Recover with force only if it is lost",
-				m.self.Name, hello.SeenIncarnation, scan.peer.name)
+			return newRefusal(fmt.Sprintf("by incarnation %s, as %s knows", hello.SeenIncarnation, scan.peer.name))
 		}
+	}
+	// A restored empty file is no copy, and has generation 0, but has never been active.
+	if m.meta.Confirmed && m.isSuperseded(m.self.Name, m.meta.Incarnation, m.meta.Predecessors) {
+		return newRefusal(fmt.Sprintf("by generation %d, as the lock shows", m.getMinGeneration(m.self.Name)))
 	}
 	return nil
 }

@@ -31,7 +31,8 @@ func (p *Process) runRecovery() error {
 	instance.Tracef("recovery starts")
 	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{Force: instance.forcesRecovery})
 	// Recover has closed the network of this process, so the next one repeats it.
-	if instance.forcesRecovery = errors.Is(err, base.ErrNoPeerAnswered); instance.forcesRecovery {
+	instance.forcesRecovery = errors.Is(err, base.ErrNoPeerAnswered) || errors.Is(err, base.ErrDatabaseReplaced)
+	if instance.forcesRecovery {
 		return nil
 	}
 	if callkernel.GetCode(err) == callkernel.CodeUnaccounted { // The handler of the report checks the periods.
