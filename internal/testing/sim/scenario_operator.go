@@ -135,7 +135,7 @@ func (o *orchestrator) scheduleCalls(duration time.Duration) error {
 	if o.trucks.Instances > 0 {
 		o.scheduleSubmissions(2, duration)
 	}
-	o.loadEndsAt = o.Elapsed() + duration*3/2
+	o.loadEndsAt = max(o.loadEndsAt, o.Elapsed()+duration*3/2)
 	return nil
 }
 
