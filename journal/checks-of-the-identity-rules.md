@@ -25,7 +25,7 @@ did not recur in eight runs under the race detector beside other load.
 
 | Change | Why it stays |
 |---|---|
-| `slowSyncDuration` is 150 ms instead of 300 | **It hides a regression.** A single copy's commit has two syncs, and at 300 ms each three of six cases miss 80% of the goodput ([the numbers](one-commit-path.md)) |
+| `slowSyncDuration` was 150 ms instead of 300 | **It hid a regression,** and is 300 ms again, with expected failures. A single copy's commit has two syncs, and at 300 ms each three of six cases miss 80% of the goodput ([the numbers](one-commit-path.md)) |
 | The simulated creation never combines a lost disk with a power loss | With both, 5 of 200 seeds wait and advise `force`, as G9 permits for a double fault. None lost data. The simulated operator has no step that forces a new service |
 | `callers_cut_off` makes a call first, or allows 5 s instead of 2 | A new service no longer opens links to its callers, so a leader may have none to probe. The earlier check fails in 1 of about 1,080 seeds |
 | `TestRandomBitFlipsGiveNoWrongValue` requires no report for a killed node's database and WAL | The log repairs every page of its small database. No wrong value is still required, but damage to an older page after a kill has no case |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,8 +15,7 @@ import (
 )
 
 const (
-	// slowSyncDuration makes the commit of a single copy, which has two syncs, take 300 ms.
-	slowSyncDuration = 150 * time.Millisecond
+	slowSyncDuration = 300 * time.Millisecond
 	// adaptationDuration lets batches and windows grow, and covers the latency of the first calls.
 	adaptationDuration = 4 * time.Second
 )
@@ -23,7 +23,10 @@ const (
 var slowPaths = map[string]func(s *script){
 	"slow caller sync": func(s *script) { s.caller.Disk.SyncLatency.Typical = slowSyncDuration },
 	"slow callee sync": func(s *script) { s.callee.Disk.SyncLatency.Typical = slowSyncDuration },
-	"long round trip":  func(s *script) { setOutboundFaults(s.caller, netfault.Faults{Delay: 80 * time.Millisecond}) },
+	// The commit of a single copy has two syncs.
+	"slow caller commit": func(s *script) { s.caller.Disk.SyncLatency.Typical = slowSyncDuration / 2 },
+	"slow callee commit": func(s *script) { s.callee.Disk.SyncLatency.Typical = slowSyncDuration / 2 },
+	"long round trip":    func(s *script) { setOutboundFaults(s.caller, netfault.Faults{Delay: 80 * time.Millisecond}) },
 }
 
 // measureThroughput returns the results per second over measuredDuration, from adaptationDuration after startLoad
@@ -50,7 +53,8 @@ func measureThroughput(t *testing.T, measuredDuration time.Duration, startLoad, 
 	return callsPerSecond
 }
 
-func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, startLoad func(s *script)) {
+// requireThroughputOnSlowPaths expects the paths in knownFailures to miss minGoodputPercent; see docs/known-issues.md.
+func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, knownFailures []string, startLoad func(s *script)) {
 	if testing.Short() {
 		t.Skip("each path simulates more than 10,000 calls")
 	}
@@ -60,14 +64,18 @@ func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, 
 		t.Run(name, func(t *testing.T) {
 			actual := measureThroughput(t, measuredDuration, startLoad, slowPath)
 			t.Logf("%d calls per second, against %d", actual, expected)
-			assert.GreaterOrEqual(t, actual, expected*minGoodputPercent/100)
+			if slices.Contains(knownFailures, name) {
+				assert.Less(t, actual, expected*minGoodputPercent/100, "the known issue is fixed")
+			} else {
+				assert.GreaterOrEqual(t, actual, expected*minGoodputPercent/100)
+			}
 		})
 	}
 }
 
 func TestSlowPathsKeepThroughputOfFreshCalls(t *testing.T) {
 	const duration, interval = 12 * time.Second, 10 * time.Millisecond
-	requireThroughputOnSlowPaths(t, duration, func(s *script) {
+	requireThroughputOnSlowPaths(t, duration, []string{"slow callee sync"}, func(s *script) {
 		for offset := time.Duration(0); offset < time.Second+adaptationDuration+duration; offset += interval {
 			plan := workload.Plan{Call: shortPlan.Call, Copies: 7, Token: s.Random().Uint64(), Observation: workload.ObserveNothing}
 			s.Controller().AfterFunc(offset, func() { s.caller.startPlan(plan, nil) })
@@ -77,5 +85,5 @@ func TestSlowPathsKeepThroughputOfFreshCalls(t *testing.T) {
 }
 
 func TestSlowPathsKeepThroughputOfBacklog(t *testing.T) {
-	requireThroughputOnSlowPaths(t, 12*time.Second, func(s *script) { s.commitCalls(shortPlan, 20_000) })
+	requireThroughputOnSlowPaths(t, 12*time.Second, []string{"slow caller sync", "slow callee sync"}, func(s *script) { s.commitCalls(shortPlan, 20_000) })
 }
