@@ -106,8 +106,7 @@ func (n *Node) checkNoOtherReplica(ctx context.Context, name string, recovery ba
 func (n *Node) RecoverInstance(ctx context.Context, name string, recovery base.RecoverOptions) (base.RecoveryReport, error) {
 	var recovered *instance
 	var err error
-	// A node that has just started does not know yet whether another one runs a later history, which this recovery would supersede.
-	n.waitAtMost(ctx, responseTimeout, func() bool { return n.members.hasHeardAllNodes() || n.getTime()-n.startTime >= responseTimeout })
+	n.waitForFirstReports(ctx)
 	// Force would put the open calls of a running instance in doubt, although the operator may only be repeating a command.
 	mayStop := !recovery.Force && n.isRunningRecovered(ctx, name)
 	if n.update(func() { recovered, err = n.reserveForRecovery(name, mayStop) }); err != nil {
