@@ -85,5 +85,6 @@ func TestSlowPathsKeepThroughputOfFreshCalls(t *testing.T) {
 }
 
 func TestSlowPathsKeepThroughputOfBacklog(t *testing.T) {
-	requireThroughputOnSlowPaths(t, 12*time.Second, []string{"slow caller sync", "slow callee sync"}, func(s *script) { s.commitCalls(shortPlan, 20_000) })
+	knownFailures := []string{"slow caller sync", "slow callee sync"}
+	requireThroughputOnSlowPaths(t, 12*time.Second, knownFailures, func(s *script) { s.commitCalls(shortPlan, 20_000) })
 }
