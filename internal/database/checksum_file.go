@@ -66,14 +66,20 @@ func (r *Replica) checkUnchangedPages() error {
 	return err
 }
 
-// saveChecksums does nothing unless the file exceeds minBytes. The table lets the next start of a large replica run the
-// instance before it has read the whole file, and reveals a stale page among the writes of another program.
-func (r *Replica) saveChecksums(minBytes int64) {
+// saveChecksums lets the next start of a large replica run the instance before it has read the whole file. With isClosing, the table also
+// has to reveal a stale page among the writes of another program, so it is synced, and saved for a file of any size.
+func (r *Replica) saveChecksums(isClosing bool) {
 	r.checksumFileMutex.Lock()
 	defer r.checksumFileMutex.Unlock()
-	if size, err := r.file.Size(); err == nil && size > minBytes && r.file.IsVerified() {
-		r.files.writeChecksumFile(r.file.SaveChecksums)
+	if size, err := r.file.Size(); err != nil || !isClosing && size <= verificationStepBytes || !r.file.IsVerified() {
+		return
 	}
+	r.files.writeChecksumFile(func(file base.File) error {
+		if err := r.file.SaveChecksums(file); err != nil || !isClosing {
+			return err
+		}
+		return file.Sync()
+	})
 }
 
 // adoptSavedChecksums returns ErrVerificationPending unless the saved checksums replace the rest of the first verification.

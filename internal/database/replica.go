@@ -311,7 +311,7 @@ func (r *Replica) continueVerification() error {
 	if !isDone {
 		return r.adoptSavedChecksums()
 	}
-	r.saveChecksums(verificationStepBytes)
+	r.saveChecksums(false)
 	return r.files.removeReplacedDatabase()
 }
 
@@ -334,7 +334,7 @@ func (r *Replica) Sync() (Position, error) {
 	if err := r.syncFile(); err != nil {
 		return Position{}, r.classifyError(err)
 	}
-	r.saveChecksums(verificationStepBytes)
+	r.saveChecksums(false)
 	return position, nil
 }
 

@@ -332,7 +332,7 @@ func (r *Replica) markClean() error {
 		return err
 	}
 	r.saveCloseRecord()
-	r.saveChecksums(0)
+	r.saveChecksums(true)
 	return r.files.removeFiles(currentLockSuffix)
 }
 

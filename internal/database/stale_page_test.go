@@ -233,3 +233,15 @@ func TestReplicaDetectsLostWriteAfterAnotherProgramsWrite(t *testing.T) {
 		require.Equal(t, "amount 1500", scanValue[string](t, openTestDB(t, Options{Path: leader.options.Path}), selectAmount))
 	}
 }
+
+func TestChecksumsOfClosedReplicaSurvivePowerLoss(t *testing.T) {
+	disk, leader := newFaultDisk(t), &testLeader{}
+	leader.options = ReplicaOptions{Path: disk.options.Path, Environment: disk.options.Environment}
+	commitAndCheckpoint(t, leader.open(t).DB, insertAmount)
+	leader.stop(t)
+	table := disk.files[disk.options.Path+checksumSuffix]
+	saved := bytes.Clone(table.cached)
+	require.NotEmpty(t, saved)
+	disk.losePower()
+	require.Equal(t, saved, table.cached)
+}

@@ -16,4 +16,4 @@
 
 **Recurrence.** The script failed again once single copies committed through the log, since a replica adopted another program's writes without that comparison.
 A replica now saves the table at every clean close, and compares it before it adopts such writes (`TestReplicaDetectsLostWriteAfterAnotherProgramsWrite`).
-That table is not synced, so a power loss just after the close can still disable the comparison.
+The close syncs that table, so a power loss does not disable the comparison (`TestChecksumsOfClosedReplicaSurvivePowerLoss`).
