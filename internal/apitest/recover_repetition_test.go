@@ -132,7 +132,18 @@ func TestCallResolvedAsDoneIsListedOnlyAfterAnotherLoss(t *testing.T) {
 	require.Empty(t, report.Unaccounted)
 
 	restore()
-	requireEntries(t, recoverNode(t, callee).LostEffects, id)
+	options := callkernel.RecoverOptions{Timeout: kerneltest.Timeout}
+	_, err := callkernel.Recover(ctx, callee.Config, options)
+	require.ErrorContains(t, err, "this database was replaced", "the rollback undoes a recovery")
+	options.Force = true
+	report, err = callkernel.Recover(ctx, callee.Config, options)
+	if len(report.Unaccounted) > 0 {
+		require.ErrorIs(t, err, callkernel.ErrUnaccounted)
+	} else {
+		require.NoError(t, err)
+	}
+	require.Empty(t, report.UnreachablePeers)
+	requireEntries(t, report.LostEffects, id)
 }
 
 func TestResultHookOfRestoredCallThatIsSentAgainRepeatsNoCall(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 
 const (
 	slowSyncDuration = 300 * time.Millisecond
+	// knownGoodputPercent is the lower bound of the paths that are known to miss minGoodputPercent.
+	knownGoodputPercent = 70
 	// adaptationDuration lets batches and windows grow, and covers the latency of the first calls.
 	adaptationDuration = 4 * time.Second
 )
@@ -66,6 +68,7 @@ func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, 
 			t.Logf("%d calls per second, against %d", actual, expected)
 			if slices.Contains(knownFailures, name) {
 				assert.Less(t, actual, expected*minGoodputPercent/100, "the known issue is fixed")
+				assert.GreaterOrEqual(t, actual, expected*knownGoodputPercent/100)
 			} else {
 				assert.GreaterOrEqual(t, actual, expected*minGoodputPercent/100)
 			}
