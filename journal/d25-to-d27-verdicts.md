@@ -27,7 +27,7 @@ was read and nothing was run.
 | D27, journal H14 | Run once, with two services from DNS | Not reproduced. With 8 accepted connections held silent, a call finished 0.6 s after the callee returned at the same addresses. A host name that moves was not run |
 | D27, journal H16 | Run | Confirmed and [open](bugs/foreign-node-blocks-recovery.md) |
 | D27, journal H17: first start | Run | As documented: two of three listed nodes formed nothing in 70 s, and served calls once the third started |
-| D27, journal H17: upgrade | Run 10 times each from 0579392 and b70e4a4 | A follower was killed and upgraded, at once or after 15 s, and the leader was killed 0 to 5 s after its start. 19 runs served a `View` again within 0.6 s. One from b70e4a4, with 15 s and 0 s, served none for 25 s, until the leader returned. That release demotes after 10 s, so this fits the [known issue](../README.md#outages-and-memory) of two running nodes that commit nothing. No run was shown to hit a joint configuration |
+| D27, journal H17: upgrade | Run 10 times each from 0579392 and b70e4a4 | A follower was killed and upgraded, at once or after 15 s, and the leader was killed 0 to 5 s after its start. 19 runs served a `View` again within 0.6 s. One from b70e4a4, with 15 s and 0 s, served none for 25 s, until the leader returned. That release demotes after 10 s, so this fits the [known issue](../docs/known-issues.md#outages-and-memory) of two running nodes that commit nothing. No run was shown to hit a joint configuration |
 | D27, docs C1 | Run | As documented. A handler that exits caused 8 crashes, and failed with `process_crashed` after 6 s. Such a hook caused 14 in 150 s, while 278 of 279 other calls finished within 2 s |
 | D27, docs H7 | Run after `force`, with two services | As documented: quarantined for the 60 s that its peer was down, with the cause and `recover` in `callkernel status`. A call finished 0.6 s after the peer started |
 | D27, docs H13: migrations | Run | A [hung migration](bugs/hung-migration-keeps-instance.md) now fails over |
