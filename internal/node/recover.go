@@ -35,6 +35,10 @@ func Recover(ctx context.Context, options Options, recovery base.RecoverOptions)
 	if err == nil {
 		report, err = n.runRecovery(ctx, recovered, recovery)
 	}
+	if replicas := n.getReplicas(); replicas != nil && base.GetCode(err) == base.CodeMoved {
+		status, _ := replicas.GetStatus(recovered.name)
+		err = cmp.Or(status.Err, err) // A failed replica ends the leadership, and no other node continues this recovery.
+	}
 	return report, errors.Join(err, n.close())
 }
 
@@ -52,6 +56,9 @@ func (n *Node) requireLeader(ctx context.Context, instance string, recovery base
 		return failure != nil || status.HasQuorum && status.HasData && status.AppliedIndex > 0
 	}) || ctx.Err() != nil {
 		return cmp.Or(ctx.Err(), failure)
+	}
+	if status, _ := n.getReplicas().GetStatus(instance); status.LogErr != nil { // Force would not help.
+		return fmt.Errorf("instance %s has no leader after %v, because this node cannot write its log: %w", instance, timeout, status.LogErr)
 	}
 	if !recovery.Force {
 		return base.Errorf(base.CodeInvalidArgument, "instance %s has no leader after %v, and other replicas may have later commits. Start their nodes; "+
