@@ -41,3 +41,14 @@ generation, and `force` uses it too. It has no test of its own.
 | `sparse`, p99 in ms | 20.2; 22.0; 23.6 | 24.8; 26.4; 26.6 |
 
 The higher p99 of `sparse` is not traced.
+
+## Failures after the sync of the checksum table
+
+The additional sync changed the course of the simulator's seeds. None of these changes has a second reader.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `lost-disks` seed 159 | After a failed sync, `Recover` returned `moved` instead of that failure | It returns the replica's error. Only the seed tests that |
+| `lost-disks` seed 294 | On a disk that stayed full for 5 s, `Recover` returned `invalid_argument` and advised `--force` | It returns the log's error. Only the seed tests that |
+| No seed of 2,000 detected `open_trusts_page_cache` | It needs a rare sequence of faults. The first one had been seed 1208 | `TestOpenWritesAndSyncsLastBatchAgain` detects it instead |
+| `runs-of-b445def9-charge-once` found one run neither finished nor suspended, with one charge | b445def9 stopped between saving an error and erasing it, so the error is final. A handler that sleeps there gave the same result | The script accepts a run that repeats the outage's error after the outage, if the card is not charged. That is looser |

@@ -3,6 +3,7 @@ package replication
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,46 @@ func TestRestartProofTellsDamagedLastBatchFromTornOne(t *testing.T) {
 	}
 	rotated, rotatedChecksum := buildLinkedLogFile(12, lastChecksum, listStateBatches(2))
 	require.Equal(t, base.CodeCorrupt, openProvedLog(t, &memoryRestartProof{rotatedChecksum, rotatedChecksum}, content, flipBit(rotated, 0)))
+}
+
+// syncRecorder is a file system that records which writes to the log a sync has followed.
+type syncRecorder struct {
+	base.FileSystem
+	syncedWrites sync.Map // From the offset to the data.
+}
+
+type syncRecorderFile struct {
+	base.LogFile
+	recorder *syncRecorder
+	writes   map[int64]string
+}
+
+func (r *syncRecorder) CreateLogFile(path string) (base.LogFile, error) {
+	file, err := r.FileSystem.CreateLogFile(path)
+	return &syncRecorderFile{file, r, map[int64]string{}}, err
+}
+
+func (f *syncRecorderFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.writes[offset] = string(data)
+	return f.LogFile.WriteAt(data, offset)
+}
+
+func (f *syncRecorderFile) Sync() error {
+	for offset, data := range f.writes {
+		f.recorder.syncedWrites.Store(offset, data)
+	}
+	return f.LogFile.Sync()
+}
+
+// After a failed sync, the last batch can be in the page cache alone, and another sync without a write would not store it.
+func TestOpenWritesAndSyncsLastBatchAgain(t *testing.T) {
+	batches := listStateBatches(1, sampleConfiguration, sampleConfiguration)
+	content, offset := buildLogFile(batches...), len(buildLogFile(batches[:2]...))
+	recorder := &syncRecorder{}
+	_, err := openLog(t, content, func(options *Options) {
+		recorder.FileSystem, options.Environment.FileSystem = options.Environment.FileSystem, recorder
+	})
+	require.NoError(t, err)
+	synced, _ := recorder.syncedWrites.Load(int64(offset))
+	require.Equal(t, string(content[offset:]), synced)
 }

@@ -15,3 +15,9 @@ var databaseMutations = []scriptedMutation{
 	{"TestBatchOfFunctionsCostsOneSync", mutation{"wal_is_not_synced", "database/pagefile", "commitWithSync",
 		`w.layer.syncFile(w.File)`, `error(nil)`}},
 }
+
+// logMutations need a rare sequence of faults, which 2,000 random seeds may lack. Tests of package replication detect them.
+var logMutations = []scriptedMutation{
+	{"TestOpenWritesAndSyncsLastBatchAgain", mutation{"open_trusts_page_cache", "replication", "rewriteLastBatch",
+		`f.lastBatch = nil`, `if f.lastBatch = nil; batch != nil { return nil }`}},
+}

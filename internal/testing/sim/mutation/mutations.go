@@ -68,8 +68,6 @@ var faultMutations = []mutation{
 		`return f.WriteSynced(batch.data, f.offset)`, `_, err := f.WriteAt(batch.data, f.offset); return err`},
 	{"ack_before_commit", "protocol", "receiveStatus",
 		`m.transaction.acks =`, `m.send(s, &ack); m.flushSession(s); m.transaction.acks =`},
-	{"open_trusts_page_cache", "replication", "rewriteLastBatch",
-		`f.lastBatch = nil`, `if f.lastBatch = nil; batch != nil { return nil }`},
 	{"revision_not_saved", "protocol", "copyStatus",
 		`m.editCall(c)`, `m.saveCallImage(c); c.Revision++`},
 

@@ -29,12 +29,14 @@ func (m scriptedMutation) getTestDirectory() string {
 		return "./internal/apitest"
 	case slices.Contains(databaseMutations, m):
 		return "./internal/database"
+	case slices.Contains(logMutations, m):
+		return "./internal/replication"
 	}
 	return "./internal/testing/sim/groups"
 }
 
 var scriptedMutations = slices.Concat(
-	restartMutations, recordMutations, orchestratorMutations, formationMutations, kernelMutations, databaseMutations,
+	restartMutations, recordMutations, orchestratorMutations, formationMutations, kernelMutations, databaseMutations, logMutations,
 )
 
 var formationMutations = []scriptedMutation{
