@@ -33,7 +33,7 @@ func (m *Method[Req, Resp]) SubmitAndWait(
 	case err != nil:
 		return response, err
 	case !submitted.State.IsFinal():
-		return m.waitForResponse(ctx, convertWaitErrors(node.runtime.WaitInAttempt), submitted.ID)
+		return m.waitForResponse(ctx, convertWaitErrors(node.runtime.Forwarder.WaitInAttempt), submitted.ID)
 	}
 	if err := m.checkOwnCall(&submitted); err != nil {
 		return response, err

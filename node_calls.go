@@ -33,7 +33,7 @@ func (m *Method[Req, Resp]) submitCall(
 		return submitted, err
 	}
 	_, err = m.sendCall(&call, request, func() (_ CallID, err error) {
-		submitted, err = node.runtime.Submit(ctx, &call, awaitsResult)
+		submitted, err = node.runtime.Forwarder.Submit(ctx, &call, awaitsResult)
 		return submitted.ID, err
 	})
 	return submitted, err
@@ -41,26 +41,26 @@ func (m *Method[Req, Resp]) submitCall(
 
 // WaitAt is [Method.Wait] for a call of any instance of node's service. It continues through failovers.
 func (m *Method[Req, Resp]) WaitAt(ctx context.Context, node *Node, id CallID) (Resp, error) {
-	return m.waitForResponse(ctx, node.runtime.WaitInAttempt, id)
+	return m.waitForResponse(ctx, node.runtime.Forwarder.WaitInAttempt, id)
 }
 
 // GetStatus is [Kernel.GetStatus] for a call of any instance of the node's service.
 func (n *Node) GetStatus(ctx context.Context, id CallID) (Status, error) {
-	return waitForRevision(ctx, n.runtime.WaitForCall, id, 0)
+	return waitForRevision(ctx, n.runtime.Forwarder.WaitForCall, id, 0)
 }
 
 // WatchStatus is [Kernel.WatchStatus] for a call of any instance of the node's service. It continues through failovers.
 func (n *Node) WatchStatus(ctx context.Context, id CallID) iter.Seq2[Status, error] {
-	return watchStatus(ctx, n.runtime.WaitInAttempt, id)
+	return watchStatus(ctx, n.runtime.Forwarder.WaitInAttempt, id)
 }
 
 // Cancel commits a cancel request, like [Tx.Cancel], for a call of any instance of the node's service. It continues through
 // failovers. After an error of ctx, or [ErrCommitUnknown], the request may have been committed.
 func (n *Node) Cancel(ctx context.Context, id CallID) (CancelID, error) {
-	return n.runtime.Cancel(ctx, id)
+	return n.runtime.Forwarder.Cancel(ctx, id)
 }
 
 // WaitCancel is [Kernel.WaitCancel] for a call of any instance of the node's service.
 func (n *Node) WaitCancel(ctx context.Context, id CancelID) (CancelOutcome, error) {
-	return waitForCancel(ctx, n.runtime.WaitInAttempt, id)
+	return waitForCancel(ctx, n.runtime.Forwarder.WaitInAttempt, id)
 }

@@ -76,7 +76,7 @@ func (q *Query[Req, Resp]) run(ctx context.Context, runtime *node.Node, routingK
 	}
 	payload, err := encodePayload(q.options.codec, "request", request)
 	if err == nil {
-		payload, err = runtime.Query(ctx, q.name, routingKey, payload)
+		payload, err = runtime.Forwarder.Query(ctx, q.name, routingKey, payload)
 	}
 	if err != nil {
 		return response, err

@@ -60,7 +60,7 @@ func (s *Signal[T]) Submit(ctx context.Context, node *Node, id CallID, idempoten
 	if err != nil {
 		return err
 	}
-	return s.sendSignal(request, func() error { return node.runtime.SendSignal(ctx, request) })
+	return s.sendSignal(request, func() error { return node.runtime.Forwarder.SendSignal(ctx, request) })
 }
 
 func (s *Signal[T]) newRequest(id CallID, payload T) (*protocol.SignalRequest, error) {

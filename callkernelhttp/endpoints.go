@@ -11,7 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
-	"github.com/gulmarfreight/callkernel/internal/node"
+	"github.com/gulmarfreight/callkernel/internal/node/forwarding"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -305,7 +305,7 @@ func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 
 // convertQueryError does not blame a request that this node has accepted. In a deploy, the owner can have another release.
 func convertQueryError(err error) error {
-	switch _, isRefusal := errors.AsType[node.OwnerRefusalError](err); {
+	switch _, isRefusal := errors.AsType[forwarding.OwnerRefusalError](err); {
 	case !isRefusal:
 		return err
 	case base.GetCode(err) == base.CodePayloadTooLarge:

@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/node/forwarding"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
@@ -37,12 +38,14 @@ type Kernel struct {
 	migrationCount atomic.Int32
 	// isSetUp is set once Start has been called.
 	isSetUp atomic.Bool
+	// activeEngine is the latest engine that was seen in base.ModeActive.
+	activeEngine atomic.Pointer[engine.Engine]
+	queries      forwarding.QueryRegistry
 
 	// Node.mutex guards the remaining fields.
 	registrations []engine.Registration
 	// startedEngine is the latest engine that has been given registrations. It is nil until Start.
 	startedEngine *engine.Engine
-	queries       queryRegistry
 }
 
 func (k *Kernel) isPinned() bool { return k == k.Node.pinned }
@@ -53,7 +56,7 @@ func (k *Kernel) attachEngine(ctx context.Context, opened *engine.Engine) error 
 	n, wasStarted := k.Node, false
 	attach := func() {
 		k.current.Store(opened)
-		notifyAll(&n.routeWaiters)
+		notifyAll(&n.engineWaiters)
 	}
 	n.update(func() {
 		if wasStarted = k.startedEngine != nil; wasStarted {
@@ -74,7 +77,7 @@ func (k *Kernel) attachEngine(ctx context.Context, opened *engine.Engine) error 
 
 // waitForEngine returns the successor of previous, or the cause of the kernel's final stop once the node has closed.
 func (k *Kernel) waitForEngine(ctx context.Context, previous *engine.Engine) (*engine.Engine, error) {
-	if err := k.Node.waitUntil(ctx, &k.Node.routeWaiters, func() bool { return k.current.Load() != previous }); err != nil {
+	if err := k.Node.waitUntil(ctx, &k.Node.engineWaiters, func() bool { return k.current.Load() != previous }); err != nil {
 		return nil, cmp.Or(k.Err(), err)
 	}
 	return k.current.Load(), nil
@@ -89,7 +92,7 @@ func (k *Kernel) run(ctx context.Context, operation func(*engine.Engine) error) 
 		}
 	}
 	for {
-		if err = operation(current); err == nil || !k.isStoppedBy(ctx, current, err) {
+		if err = operation(current); err == nil || !k.IsStoppedBy(ctx, current, err) {
 			return err
 		}
 		if !k.isPinned() {
@@ -134,9 +137,9 @@ func (k *Kernel) convertStopError(stopped *engine.Engine, err error) error {
 	return err
 }
 
-// isStoppedBy is engine.Engine.IsStoppedBy, except that it waits for the stop that follows damage to a replica. A read can
+// IsStoppedBy is engine.Engine.IsStoppedBy, except that it waits for the stop that follows damage to a replica. A read can
 // return that damage before the writer has stopped. The wait is bounded, since a function can also return CodeCorrupt itself.
-func (k *Kernel) isStoppedBy(ctx context.Context, current *engine.Engine, err error) bool {
+func (k *Kernel) IsStoppedBy(ctx context.Context, current *engine.Engine, err error) bool {
 	if base.GetCode(err) != base.CodeCorrupt || current.IsStoppedBy(err) {
 		return current.IsStoppedBy(err)
 	}
@@ -168,7 +171,7 @@ func (k *Kernel) addRegistration(description string, added engine.Registration) 
 
 // Start starts the current engine, and on a pinned node every later one.
 func (k *Kernel) Start(ctx context.Context) error {
-	if err := cmp.Or(k.checkResultHooks(), k.startQueries(), ctx.Err()); err != nil {
+	if err := cmp.Or(k.checkResultHooks(), k.queries.Start(), ctx.Err()); err != nil {
 		return err
 	}
 	k.isSetUp.Store(true)

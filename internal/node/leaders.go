@@ -45,7 +45,6 @@ func (n *Node) updateLeaders() {
 	}
 	if !maps.Equal(leaders, *n.leaders.Load()) {
 		n.leaders.Store(&leaders)
-		notifyAll(&n.routeWaiters)
-		n.requests.wakePending()
+		n.Forwarder.NoteLeaderChange()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/node/forwarding"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -24,7 +25,7 @@ func TestRequestsReachWriterThatOutlastedAnotherRunner(t *testing.T) {
 				execution: execution{engine: new(engine.Engine), writer: &replication.Writer{Term: 2}, isStarted: true},
 			}},
 		}
-		n.members.node = n
+		n.members.node, n.Forwarder = n, new(forwarding.Forwarder)
 		n.leaders.Store(&map[string]leader{})
 		n.updateLeaders()
 		require.Equal(t, expected, (*n.leaders.Load())["trucks.0"])

@@ -32,19 +32,8 @@ func (k *Kernel) checkResultHooks() error {
 	}
 	for _, method := range registered {
 		if !slices.Contains(n.options.ResultHooks, method) {
-			n.requests.undeclaredHooks[method] = true
+			n.Forwarder.NoteUndeclaredHook(method)
 		}
 	}
 	return nil
-}
-
-// checkHookIsDeclared returns an error if a Setup of this node has registered a result hook for method that Options.ResultHooks omits.
-func (n *Node) checkHookIsDeclared(method base.MethodName) error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if !n.requests.undeclaredHooks[method] {
-		return nil
-	}
-	return base.Errorf(base.CodeInvalidArgument, "%s has an OnResult hook on node %s, so Submit needs that method in NodeConfig.ResultHooks; "+
-		"a deploy could otherwise lose the hook of a node that has not run Setup", method, n.options.Self.Name)
 }

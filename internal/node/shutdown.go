@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/node/forwarding"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
@@ -21,7 +22,7 @@ const (
 	readerTimeout = 10 * time.Second
 )
 
-var errClosed = base.Errorf(base.CodeStopped, "the node was shut down")
+var errClosed = forwarding.ErrClosed
 
 // Done returns a channel that is closed once the node has closed.
 func (n *Node) Done() <-chan struct{} { return n.done }
@@ -158,7 +159,7 @@ func (n *Node) releaseResources() error {
 		return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask
 	})
 	n.unsubscribe()
-	err := errors.Join(n.members.network.Close(), n.requests.network.Close(), n.queries.network.Close())
+	err := errors.Join(n.members.network.Close(), n.Forwarder.CloseNetworks())
 	if n.replicas != nil {
 		err = errors.Join(err, n.replicas.Close())
 	}
@@ -171,9 +172,8 @@ func (n *Node) releaseResources() error {
 		n.isClosed, n.closeErr, n.stopCause = true, err, cmp.Or(n.stopCause, error(errClosed))
 		close(n.done)
 		notifyAll(&n.waiters)
-		notifyAll(&n.routeWaiters)
-		n.requests.wakePending()
-		n.queries.wakePending()
+		notifyAll(&n.engineWaiters)
+		n.Forwarder.NoteClose()
 	})
 	return err
 }

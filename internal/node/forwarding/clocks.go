@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"context"
@@ -37,37 +37,37 @@ func (r clockReading) convertTime(local time.Duration) processTime {
 }
 
 // getClock returns a recent reading of the clock of target, which runs instance.
-func (n *Node) getClock(ctx context.Context, instance, target string) (clockReading, error) {
-	n.mutex.Lock()
-	best, isKnown := n.requests.clocks[target]
-	n.mutex.Unlock()
-	if isKnown && n.getTime()-best.receivedAt < maxClockAge {
+func (f *Forwarder) getClock(ctx context.Context, instance, target string) (clockReading, error) {
+	f.mutex.Lock()
+	best, isKnown := f.clocks[target]
+	f.mutex.Unlock()
+	if isKnown && f.getTime()-best.receivedAt < maxClockAge {
 		return best, nil
 	}
-	best, err := n.readClock(ctx, instance, target)
+	best, err := f.readClock(ctx, instance, target)
 	if err != nil {
 		return clockReading{}, err
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	for node, reading := range n.requests.clocks {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for node, reading := range f.clocks {
 		if best.receivedAt-reading.receivedAt >= maxClockAge {
-			delete(n.requests.clocks, node)
+			delete(f.clocks, node)
 		}
 	}
-	n.requests.clocks[target] = best
+	f.clocks[target] = best
 	return best, nil
 }
 
 // readClock returns a new reading of the clock of target, which runs instance.
-func (n *Node) readClock(ctx context.Context, instance, target string) (best clockReading, _ error) {
+func (f *Forwarder) readClock(ctx context.Context, instance, target string) (best clockReading, _ error) {
 	for readCount := range maxClockReadCount {
-		sentAt := n.getTime()
-		answer := n.requests.forward(ctx, request{kind: kindClock, instance: instance}, target)
+		sentAt := f.getTime()
+		answer := f.requests.forward(ctx, request{kind: kindClock, instance: instance}, target)
 		if answer.err != nil {
 			return clockReading{}, errRerouted
 		}
-		reading := clockReading{answer.clock, sentAt, n.getTime()}
+		reading := clockReading{answer.clock, sentAt, f.getTime()}
 		if readCount == 0 || reading.receivedAt-reading.sentAt < best.receivedAt-best.sentAt {
 			best = reading
 		}
@@ -78,8 +78,8 @@ func (n *Node) readClock(ctx context.Context, instance, target string) (best clo
 	return best, nil
 }
 
-func (n *Node) forgetClock(target string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	delete(n.requests.clocks, target)
+func (f *Forwarder) forgetClock(target string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.clocks, target)
 }

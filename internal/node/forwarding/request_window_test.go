@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 )
 
 func TestSubmissionWaitsWhileWindowOfItsInstanceIsFull(t *testing.T) {
-	table := newRequestTable(&Node{scheduler: base.NewSystemScheduler()}, nil)
+	table := newRequestTable(&Forwarder{scheduler: base.NewSystemScheduler()}, nil)
 	conn := &congestedConn{frames: make(chan []byte, 1024)}
 	table.conns["leader"], table.hasLeft = conn, func(string, string) bool { return false }
 	forwardSubmit := func(ctx context.Context, instance, key string, payloadBytes int) {
@@ -45,7 +45,7 @@ func TestSubmissionWaitsWhileWindowOfItsInstanceIsFull(t *testing.T) {
 }
 
 func TestFullSubmissionWindowDelaysNoOtherRequestKind(t *testing.T) {
-	table := newRequestTable(&Node{scheduler: base.NewSystemScheduler()}, nil)
+	table := newRequestTable(&Forwarder{scheduler: base.NewSystemScheduler()}, nil)
 	conn := &congestedConn{frames: make(chan []byte, 1024)}
 	table.conns["leader"], table.hasLeft = conn, func(string, string) bool { return false }
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)

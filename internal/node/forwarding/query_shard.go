@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"strings"
@@ -14,11 +14,12 @@ func isShardRefusal(err error) bool {
 	return strings.HasPrefix(cause, string(base.CodeWrongShard))
 }
 
-// checkShardIsOwned returns CodeWrongShard unless the instance owns shard in the snapshot of tx.
-func (k *Kernel) checkShardIsOwned(tx *engine.Tx, shard int) error {
-	snapshot := k.Node.options.GetDirectory()
-	owned := snapshot.GetShards(k.Self.Name)
-	if k.Node.getService().Instances == 0 || snapshot.IsSeparated(k.Self.Service) { // Only listed instances could move shards.
+// checkShardIsOwned returns CodeWrongShard unless instance owns shard in the snapshot of tx.
+func (f *Forwarder) checkShardIsOwned(tx *engine.Tx, instance string, shard int) error {
+	snapshot := f.options.GetDirectory()
+	owned := snapshot.GetShards(instance)
+	if service, _ := snapshot.GetService(f.options.Service); service.Instances == 0 || snapshot.IsSeparated(f.options.Service) {
+		// Only listed instances could move shards.
 		meta, _, err := store.NewReader(tx.SQL()).ReadMeta()
 		if err != nil {
 			return err
@@ -26,7 +27,7 @@ func (k *Kernel) checkShardIsOwned(tx *engine.Tx, shard int) error {
 		owned = meta.GetOwnedShards(snapshot)
 	}
 	if !owned.Contains(shard) {
-		return base.Errorf(base.CodeWrongShard, `instance %s does not own shard %d; see "callkernel status"`, k.Self.Name, shard)
+		return base.Errorf(base.CodeWrongShard, `instance %s does not own shard %d; see "callkernel status"`, instance, shard)
 	}
 	return nil
 }

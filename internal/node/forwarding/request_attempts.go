@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"cmp"
@@ -33,32 +33,32 @@ var storageFaultCodes = []base.Code{base.CodeDiskFull, base.CodeStorageFailed, b
 // sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends. It returns CodeMoved only
 // with isForFormerOwner. Otherwise, once an attempt may have committed, its error is that of ctx, or has CodeCommitUnknown or one of
 // conclusiveCodes.
-func (n *Node) sendRequest(ctx context.Context, message request) (response, error) {
-	startTime, mayHaveCommitted := n.getTime(), false
+func (f *Forwarder) sendRequest(ctx context.Context, message request) (response, error) {
+	startTime, mayHaveCommitted := f.getTime(), false
 	for {
-		target, err := n.waitForTarget(ctx, &message)
+		target, err := f.waitForTarget(ctx, &message)
 		if err != nil {
 			return response{}, convertRequestError(ctx, err, mayHaveCommitted)
 		}
-		if !target.isReady && message.kind != kindSubmit {
+		if !target.IsReady && message.kind != kindSubmit {
 			return response{}, newRemovalError(message.instance)
 		}
-		if !target.isReady {
-			if err := n.waitForKeyOwner(ctx, &message, target); err != nil {
+		if !target.IsReady {
+			if err := f.waitForKeyOwner(ctx, &message, target); err != nil {
 				return response{}, err
 			}
 			continue
 		}
 		var answer response
 		switch {
-		case target.node == n.options.Self.Name:
+		case target.Node == f.options.Node:
 			local := message
-			local.startTime = processTime{n.processID, startTime}
-			answer = n.requests.executeLocally(ctx, local)
+			local.startTime = processTime{f.options.ProcessID, startTime}
+			answer = f.requests.executeLocally(ctx, local)
 		case message.kind == kindSubmit:
-			answer = n.forwardSubmit(ctx, message, target.node, startTime)
+			answer = f.forwardSubmit(ctx, message, target.Node, startTime)
 		default:
-			answer = n.requests.forwardInWindow(ctx, message, target.node)
+			answer = f.requests.forwardInWindow(ctx, message, target.Node)
 		}
 		if answer.lacksKey && message.isForFormerOwner {
 			return answer, nil
@@ -71,7 +71,7 @@ func (n *Node) sendRequest(ctx context.Context, message request) (response, erro
 		if !isRepeatable || ctx.Err() != nil {
 			return answer, convertRequestError(ctx, answer.err, mayHaveCommitted)
 		}
-		n.waitForOtherLeader(ctx, message.instance, target, requestRetryDelay)
+		f.waitForOtherLeader(ctx, message.instance, target, requestRetryDelay)
 		message.isRepeated = true
 	}
 }
@@ -91,14 +91,11 @@ func convertRequestError(ctx context.Context, err error, mayHaveCommitted bool) 
 
 // waitForTarget returns the node that runs the instance of message. For a kindSubmit whose instance runs nowhere, and for an
 // instance that was removed, it returns a target that is not ready.
-func (n *Node) waitForTarget(ctx context.Context, message *request) (target leader, err error) {
-	err = n.waitUntil(ctx, &n.routeWaiters, func() bool {
-		if !n.requests.usedInstances[message.instance] {
-			n.requests.usedInstances[message.instance] = true
-			n.targets.addNeighbors(message.instance)
-		}
-		if target = (*n.leaders.Load())[message.instance]; !target.isReady || n.isClosed {
-			return !n.isClosed && (message.kind == kindSubmit || n.isInstanceRemoved(message.instance))
+func (f *Forwarder) waitForTarget(ctx context.Context, message *request) (target Leader, err error) {
+	f.followInstance(message.instance)
+	err = f.waitForRoute(ctx, func() bool {
+		if target = f.host.GetLeader(message.instance); !target.IsReady || f.isClosed {
+			return !f.isClosed && (message.kind == kindSubmit || f.isInstanceRemoved(message.instance))
 		}
 		return true
 	})
@@ -106,17 +103,19 @@ func (n *Node) waitForTarget(ctx context.Context, message *request) (target lead
 }
 
 // waitForKeyOwner waits up to keyOwnerTimeout for a leader other than previous. It fails for a former owner that has none.
-func (n *Node) waitForKeyOwner(ctx context.Context, message *request, previous leader) error {
-	hasChanged := n.waitForOtherLeader(ctx, message.instance, previous, keyOwnerTimeout)
+func (f *Forwarder) waitForKeyOwner(ctx context.Context, message *request, previous Leader) error {
+	hasChanged := f.waitForOtherLeader(ctx, message.instance, previous, keyOwnerTimeout)
 	if ctx.Err() != nil || !hasChanged && message.isForFormerOwner {
 		return cmp.Or(ctx.Err(), error(errRerouted))
 	}
 	return nil
 }
 
-func (n *Node) isInstanceRemoved(instance string) bool {
-	_, isListed := n.options.GetDirectory().GetInstance(instance)
-	return !isListed && n.getService().Instances == 0
+func (f *Forwarder) isInstanceRemoved(instance string) bool {
+	snapshot := f.options.GetDirectory()
+	_, isListed := snapshot.GetInstance(instance)
+	service, _ := snapshot.GetService(f.options.Service)
+	return !isListed && service.Instances == 0
 }
 
 // newRemovalError does not deny the call, since instance may have committed the request before its removal.
@@ -124,24 +123,24 @@ func newRemovalError(instance string) error {
 	return base.Errorf(base.CodeCommitUnknown, "the outcome is unknown, because the directory no longer lists instance %s", instance)
 }
 
-func (n *Node) waitForOtherLeader(ctx context.Context, instance string, previous leader, timeout time.Duration) (hasChanged bool) {
-	ctx, cancel := base.WithTimeout(ctx, n.scheduler, timeout)
+func (f *Forwarder) waitForOtherLeader(ctx context.Context, instance string, previous Leader, timeout time.Duration) (hasChanged bool) {
+	ctx, cancel := base.WithTimeout(ctx, f.scheduler, timeout)
 	defer cancel()
-	return n.waitUntil(ctx, &n.routeWaiters, func() bool { return (*n.leaders.Load())[instance] != previous }) == nil
+	return f.waitForRoute(ctx, func() bool { return f.host.GetLeader(instance) != previous }) == nil
 }
 
 // forwardSubmit adds what target cannot know to message: when the application made the request.
-func (n *Node) forwardSubmit(ctx context.Context, message request, target string, startTime time.Duration) response {
+func (f *Forwarder) forwardSubmit(ctx context.Context, message request, target string, startTime time.Duration) response {
 	if message.call.HasTimeout() {
-		clock, err := n.getClock(ctx, message.instance, target)
+		clock, err := f.getClock(ctx, message.instance, target)
 		if err != nil {
 			return response{err: err}
 		}
 		message.startTime = clock.convertTime(startTime)
 	}
-	answer := n.requests.forwardInWindow(ctx, message, target)
+	answer := f.requests.forwardInWindow(ctx, message, target)
 	if base.GetCode(answer.err) == base.CodeMoved { // target may have restarted.
-		n.forgetClock(target)
+		f.forgetClock(target)
 	}
 	return answer
 }

@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"container/list"

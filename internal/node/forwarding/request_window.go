@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"container/list"
@@ -30,7 +30,7 @@ type windowKey struct {
 	isRepeatedSubmit bool
 }
 
-// requestWindow admits the forwarded requests for one instance in order of arrival. Node.mutex guards it.
+// requestWindow admits the forwarded requests for one instance in order of arrival. Forwarder.mutex guards it.
 type requestWindow struct {
 	usedBytes int
 	// waiters holds each *windowWaiter that is not admitted. It is empty while usedBytes is below maxForwardedBytes.
@@ -59,13 +59,13 @@ func (t *requestTable) forwardInWindow(ctx context.Context, message request, tar
 	if message.isForFormerOwner {
 		return t.forward(ctx, message, target)
 	}
-	n, waiter := t.node, &windowWaiter{byteCount: submitOverheadBytes + payloadFactor*len(message.call.Payload)}
+	f, waiter := t.forwarder, &windowWaiter{byteCount: submitOverheadBytes + payloadFactor*len(message.call.Payload)}
 	isLookup := message.condition.Kind == record.WaitForRevision && message.condition.MinRevision == 0
 	key := windowKey{message.instance, message.kind, message.kind == kindRead && !isLookup, message.kind == kindSubmit && message.isRepeated}
 	if key.isWait {
 		waiter.byteCount = waitBytes
 	}
-	n.mutex.Lock()
+	f.mutex.Lock()
 	window := t.windows[key]
 	if window == nil {
 		window = new(requestWindow)
@@ -73,12 +73,12 @@ func (t *requestTable) forwardInWindow(ctx context.Context, message request, tar
 	}
 	element := window.waiters.PushBack(waiter)
 	if window.admitWaiters(); !waiter.isAdmitted {
-		waiter.signal = n.scheduler.NewSignal()
+		waiter.signal = f.scheduler.NewSignal()
 	}
-	n.mutex.Unlock()
+	f.mutex.Unlock()
 	defer func() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		if window.waiters.Remove(element); waiter.isAdmitted {
 			window.usedBytes -= waiter.byteCount
 			window.admitWaiters()

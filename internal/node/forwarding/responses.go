@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"cmp"
@@ -58,26 +58,26 @@ func (t *requestTable) sendResponse(ctx context.Context, conn base.Conn, message
 // sendInTurn sends frame once conn has room for it and for the earlier ones. It gives up on a query in time for a refusal to arrive, so
 // that the connection is not filled with responses that come too late.
 func (t *requestTable) sendInTurn(ctx context.Context, conn base.Conn, message *request, frame []byte) (isSent bool) {
-	n := t.node
-	turn := n.scheduler.NewSignal()
-	n.mutex.Lock()
+	f := t.forwarder
+	turn := f.scheduler.NewSignal()
+	f.mutex.Lock()
 	t.waitingResponses[conn], t.waitingBytes = append(t.waitingResponses[conn], turn), t.waitingBytes+len(frame)
 	isFirst, isFull := len(t.waitingResponses[conn]) == 1, t.waitingBytes > maxWaitingBytes
-	n.mutex.Unlock()
+	f.mutex.Unlock()
 	defer t.endTurn(conn, turn, len(frame))
 	if message.kind == kindQuery {
 		if isFull {
 			return false
 		}
 		var cancel context.CancelFunc
-		ctx, cancel = base.WithTimeout(ctx, n.scheduler, cmp.Or(message.call.GetTimeout(), defaultQueryTimeout)/4*3)
+		ctx, cancel = base.WithTimeout(ctx, f.scheduler, cmp.Or(message.call.GetTimeout(), defaultQueryTimeout)/4*3)
 		defer cancel()
 	}
 	if !isFirst && turn.Wait(ctx) != nil {
 		return false
 	}
 	for conn.BufferedBytes() > maxQueuedBytes {
-		if base.WaitWithTimeout(ctx, n.scheduler, turn, pacingInterval) != nil {
+		if base.WaitWithTimeout(ctx, f.scheduler, turn, pacingInterval) != nil {
 			return false
 		}
 	}
@@ -86,8 +86,8 @@ func (t *requestTable) sendInTurn(ctx context.Context, conn base.Conn, message *
 }
 
 func (t *requestTable) endTurn(conn base.Conn, turn base.Signal, byteCount int) {
-	t.node.mutex.Lock()
-	defer t.node.mutex.Unlock()
+	t.forwarder.mutex.Lock()
+	defer t.forwarder.mutex.Unlock()
 	t.waitingBytes -= byteCount
 	switch turns := t.waitingResponses[conn]; {
 	case len(turns) == 1:

@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"context"
@@ -24,7 +24,7 @@ func (c *congestedConn) BufferedBytes() int { return int(c.bufferedBytes.Load())
 func (c *congestedConn) Send(frame []byte) { c.frames <- frame }
 
 func TestLargeResponseWaitsForItsConnection(t *testing.T) {
-	table := newRequestTable(&Node{scheduler: base.NewSystemScheduler()}, nil)
+	table := newRequestTable(&Forwarder{scheduler: base.NewSystemScheduler()}, nil)
 	conn := &congestedConn{frames: make(chan []byte, 3)}
 	conn.bufferedBytes.Store(maxQueuedBytes + 1)
 	sendResponse := func(ctx context.Context, timeout time.Duration) {

@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"cmp"
@@ -11,11 +11,11 @@ import (
 )
 
 // SendSignal commits signal on the instance that made its call. It needs an idempotency key, since a failover repeats the request.
-func (n *Node) SendSignal(ctx context.Context, signal *protocol.SignalRequest) error {
+func (f *Forwarder) SendSignal(ctx context.Context, signal *protocol.SignalRequest) error {
 	if err := cmp.Or(engine.CheckOutsideTransaction(ctx), checkKeyedPayloadSize("signal", signal.Payload, base.MaxSignalBytes)); err != nil {
 		return err
 	}
-	owner, err := n.findOwner(ctx, signal.Call)
+	owner, err := f.findOwner(ctx, signal.Call)
 	if err != nil {
 		return err
 	}
@@ -23,7 +23,7 @@ func (n *Node) SendSignal(ctx context.Context, signal *protocol.SignalRequest) e
 	if err != nil {
 		return err
 	}
-	_, err = n.sendRequest(ctx, request{kind: kindSignal, instance: owner, callID: signal.Call, signalSender: sender, call: protocol.CallRequest{
+	_, err = f.sendRequest(ctx, request{kind: kindSignal, instance: owner, callID: signal.Call, signalSender: sender, call: protocol.CallRequest{
 		Method: base.MethodName{Name: signal.Name}, Payload: signal.Payload, TrailerBytes: signal.TrailerBytes, IdempotencyKey: signal.IdempotencyKey,
 	}})
 	return err

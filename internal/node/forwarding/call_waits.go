@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"context"
@@ -9,14 +9,14 @@ import (
 )
 
 // WaitInAttempt is WaitForCall within engine.WaitInAttempt.
-func (n *Node) WaitInAttempt(
+func (f *Forwarder) WaitInAttempt(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
-	waitForCall := func() error { return n.WaitForCall(ctx, id, payloads, condition, read) }
+	waitForCall := func() error { return f.WaitForCall(ctx, id, payloads, condition, read) }
 	if !engine.IsInAttempt(ctx) || engine.CheckOutsideTransaction(ctx) != nil {
 		return waitForCall()
 	}
-	owner, err := n.findOwner(ctx, id)
+	owner, err := f.findOwner(ctx, id)
 	if err != nil {
 		return err
 	}

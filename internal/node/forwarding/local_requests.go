@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"context"
@@ -14,31 +14,31 @@ const localOutcomeTimeout = time.Second
 // executeLocally is forward for an instance that runs on this node. The writer can block on its disk at any point of the
 // request's transaction, so another task waits for it, and this one returns once ctx has ended or another node runs the instance.
 func (t *requestTable) executeLocally(ctx context.Context, message request) response {
-	n := t.node
+	f := t.forwarder
 	if message.kind == kindRead { // It is not part of a transaction.
-		return n.executeRequest(ctx, message)
+		return f.executeRequest(ctx, message)
 	}
-	pending := &pendingRequest{target: n.options.Self.Name, signal: n.scheduler.NewSignal()}
-	n.mutex.Lock()
+	pending := &pendingRequest{target: f.options.Node, signal: f.scheduler.NewSignal()}
+	f.mutex.Lock()
 	t.lastID++
 	id := t.lastID
 	t.pending[id] = pending
-	n.mutex.Unlock()
+	f.mutex.Unlock()
 	defer t.endRequest(id, pending)
 
 	executionCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	n.scheduler.Go(func() {
-		answer := n.executeRequest(executionCtx, message)
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
+	f.scheduler.Go(func() {
+		answer := f.executeRequest(executionCtx, message)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		pending.answer = &answer
 		pending.signal.Notify()
 	})
 	if answer, err := t.waitForLocalAnswer(ctx, pending, message.instance); err == nil {
 		return answer
 	}
-	outcomeCtx, cancelOutcome := base.WithTimeout(context.Background(), n.scheduler, localOutcomeTimeout)
+	outcomeCtx, cancelOutcome := base.WithTimeout(context.Background(), f.scheduler, localOutcomeTimeout)
 	defer cancelOutcome()
 	if answer, err := t.waitForLocalAnswer(outcomeCtx, pending, message.instance); err == nil {
 		return answer
@@ -49,13 +49,13 @@ func (t *requestTable) executeLocally(ctx context.Context, message request) resp
 // waitForLocalAnswer returns the answer of pending, errRerouted as an answer once another node runs instance, or the error of ctx.
 func (t *requestTable) waitForLocalAnswer(ctx context.Context, pending *pendingRequest, instance string) (response, error) {
 	for {
-		t.node.mutex.Lock()
-		answer, current := pending.answer, (*t.node.leaders.Load())[instance]
-		t.node.mutex.Unlock()
+		t.forwarder.mutex.Lock()
+		answer, current := pending.answer, t.forwarder.host.GetLeader(instance)
+		t.forwarder.mutex.Unlock()
 		switch {
 		case answer != nil:
 			return *answer, nil
-		case current.isReady && current.node != pending.target:
+		case current.IsReady && current.Node != pending.target:
 			return response{err: errRerouted}, nil
 		}
 		if err := pending.signal.Wait(ctx); err != nil {

@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"context"
@@ -10,9 +10,9 @@ import (
 )
 
 // executeSubmit executes a request of kindSubmit. If release b445def9 has moved its key's shard, a former owner may have the call.
-func (n *Node) executeSubmit(ctx context.Context, running *engine.Engine, message *request) (response, error) {
+func (f *Forwarder) executeSubmit(ctx context.Context, running *engine.Engine, message *request) (response, error) {
 	message.call.AllowsAnyInstance = true // Submit has checked the routing key.
-	undeclaredErr := n.checkHookIsDeclared(message.call.Method)
+	undeclaredErr := f.checkHookIsDeclared(message.call.Method)
 	var askedOwners []record.FormerOwner
 	for {
 		var result struct {
@@ -41,7 +41,7 @@ func (n *Node) executeSubmit(ctx context.Context, running *engine.Engine, messag
 				`instance %s is drained, or does not own shard %d of the idempotency key; see "callkernel status"`,
 				message.instance, directory.GetShard(message.call.IdempotencyKey))
 		}
-		if answer, err = n.askFormerOwners(ctx, message, result.formerOwners); !answer.lacksKey {
+		if answer, err = f.askFormerOwners(ctx, message, result.formerOwners); !answer.lacksKey {
 			return answer, err
 		}
 		askedOwners = result.formerOwners
@@ -49,9 +49,9 @@ func (n *Node) executeSubmit(ctx context.Context, running *engine.Engine, messag
 }
 
 // askFormerOwners returns the answer of the one of owners that has the idempotency key of message, or a response with lacksKey.
-func (n *Node) askFormerOwners(ctx context.Context, message *request, owners []record.FormerOwner) (response, error) {
+func (f *Forwarder) askFormerOwners(ctx context.Context, message *request, owners []record.FormerOwner) (response, error) {
 	for _, owner := range owners {
-		answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner.Instance, call: message.call, isForFormerOwner: true})
+		answer, err := f.sendRequest(ctx, request{kind: kindSubmit, instance: owner.Instance, call: message.call, isForFormerOwner: true})
 		switch {
 		case answer.lacksKey:
 		case err == nil || base.GetCode(err) == base.CodeIdempotencyConflict:
@@ -62,4 +62,22 @@ func (n *Node) askFormerOwners(ctx context.Context, message *request, owners []r
 		}
 	}
 	return response{lacksKey: true}, nil
+}
+
+// NoteUndeclaredHook records that a Setup of this node has registered a result hook for method that Options.ResultHooks omits.
+func (f *Forwarder) NoteUndeclaredHook(method base.MethodName) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.undeclaredHooks[method] = true
+}
+
+// checkHookIsDeclared returns an error after NoteUndeclaredHook for method.
+func (f *Forwarder) checkHookIsDeclared(method base.MethodName) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.undeclaredHooks[method] {
+		return nil
+	}
+	return base.Errorf(base.CodeInvalidArgument, "%s has an OnResult hook on node %s, so Submit needs that method in NodeConfig.ResultHooks; "+
+		"a deploy could otherwise lose the hook of a node that has not run Setup", method, f.options.Node)
 }

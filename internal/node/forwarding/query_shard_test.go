@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"testing"
@@ -17,7 +17,7 @@ type closeRecorder struct {
 func (r *closeRecorder) Close() { r.isClosed = true }
 
 func TestRefusalOfOneKeyKeepsTheStreamOfOtherQueries(t *testing.T) {
-	table := requestTable{node: &Node{}, closesOnMove: true}
+	table := requestTable{forwarder: &Forwarder{}, closesOnMove: true}
 	for refusal, expectsClose := range map[*base.Error]bool{
 		base.Errorf(base.CodeMoved, "%w", base.Errorf(base.CodeWrongShard, "shard 7 is moving")): false,
 		base.Errorf(base.CodeMoved, "its kernel has not started on node payments-1"):             true,

@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"context"
@@ -16,10 +16,10 @@ const (
 )
 
 // requestTable sends requests to the node that runs their instance, and serves those of other nodes. Every request
-// may be executed more than once. Node.mutex guards the table.
+// may be executed more than once. Forwarder.mutex guards the table.
 type requestTable struct {
-	node    *Node
-	network base.Network
+	forwarder *Forwarder
+	network   base.Network
 	// execute serves a request of peer.
 	execute func(ctx context.Context, peer string, message request) response
 	// hasLeft reports, under the mutex, whether an instance no longer runs at target.
@@ -38,15 +38,6 @@ type requestTable struct {
 	waitingResponses map[base.Conn][]base.Signal
 	waitingBytes     int
 	windows          map[windowKey]*requestWindow
-	// usedInstances holds the instances to which the node has sent requests, whose leaders it therefore follows.
-	usedInstances map[string]bool
-	// owners caches the instance of each epoch.
-	owners       map[base.Epoch]string
-	leaderClocks []*leaderClock
-	// clocks holds the latest reading of each node's clock.
-	clocks map[string]clockReading
-	// undeclaredHooks holds the methods for which checkHookIsDeclared fails.
-	undeclaredHooks map[base.MethodName]bool
 }
 
 type pendingRequest struct {
@@ -64,19 +55,17 @@ type servedKey struct {
 	id   uint64
 }
 
-func newRequestTable(n *Node, network base.Network) requestTable {
+func newRequestTable(f *Forwarder, network base.Network) requestTable {
 	return requestTable{
-		execute:     func(ctx context.Context, _ string, message request) response { return n.executeRequest(ctx, message) },
-		hasLeft:     func(instance, target string) bool { return (*n.leaders.Load())[instance].node != target },
+		execute:     func(ctx context.Context, _ string, message request) response { return f.executeRequest(ctx, message) },
+		hasLeft:     func(instance, target string) bool { return f.host.GetLeader(instance).Node != target },
 		noteSilence: func(string) {},
-		node:        n, network: network, conns: map[string]base.Conn{},
-		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{}, owners: map[base.Epoch]string{},
-		usedInstances: map[string]bool{}, clocks: map[string]clockReading{}, waitingResponses: map[base.Conn][]base.Signal{},
-		windows: map[windowKey]*requestWindow{}, undeclaredHooks: map[base.MethodName]bool{},
+		forwarder:   f, network: network, conns: map[string]base.Conn{},
+		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{},
+		waitingResponses: map[base.Conn][]base.Signal{},
+		windows:          map[windowKey]*requestWindow{},
 	}
 }
-
-func (t *requestTable) listen() error { return t.network.Listen("", t) }
 
 // forward sends message to target, and returns its answer, or errRerouted once the instance has left that node.
 func (t *requestTable) forward(ctx context.Context, message request, target string) response {
@@ -85,21 +74,21 @@ func (t *requestTable) forward(ctx context.Context, message request, target stri
 
 // forwardPreemptibly also returns errRerouted after waitTimeSlice while other requests wait for window, which may be nil.
 func (t *requestTable) forwardPreemptibly(ctx context.Context, message request, target string, window *requestWindow) response {
-	n := t.node
-	pending := &pendingRequest{target: target, signal: n.scheduler.NewSignal()}
-	n.mutex.Lock()
+	f := t.forwarder
+	pending := &pendingRequest{target: target, signal: f.scheduler.NewSignal()}
+	f.mutex.Lock()
 	t.lastID++
 	message.id = t.lastID
 	pending.frame, t.pending[message.id] = message.encode(), pending
-	n.mutex.Unlock()
+	f.mutex.Unlock()
 	defer t.endRequest(message.id, pending)
 
-	sliceEnd := n.getTime() + waitTimeSlice
+	sliceEnd := f.getTime() + waitTimeSlice
 	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
-		n.mutex.Lock()
-		answer, now := pending.answer, n.getTime()
+		f.mutex.Lock()
+		answer, now := pending.answer, f.getTime()
 		isPreempted := window != nil && now >= sliceEnd && window.waiters.Len() > 0
-		if answer == nil && (isPreempted || n.isClosed || t.hasLeft(message.instance, target)) {
+		if answer == nil && (isPreempted || f.isClosed || t.hasLeft(message.instance, target)) {
 			answer = &response{err: errRerouted}
 		}
 		var conn base.Conn
@@ -111,7 +100,7 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message request, 
 			}
 			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
 		}
-		n.mutex.Unlock()
+		f.mutex.Unlock()
 		if answer != nil {
 			answer.wasResent = wasResent
 			return *answer
@@ -123,10 +112,10 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message request, 
 		if window != nil {
 			delay = min(delay, waitTimeSlice)
 		}
-		if err := base.WaitWithTimeout(ctx, n.scheduler, pending.signal, delay); err != nil {
+		if err := base.WaitWithTimeout(ctx, f.scheduler, pending.signal, delay); err != nil {
 			return response{err: err}
 		}
-		base.EnsurePreemption(n.scheduler)
+		base.EnsurePreemption(f.scheduler)
 	}
 }
 
@@ -155,8 +144,8 @@ func (t *requestTable) findOrDial(target string) base.Conn {
 }
 
 func (t *requestTable) endRequest(id uint64, pending *pendingRequest) {
-	t.node.mutex.Lock()
-	defer t.node.mutex.Unlock()
+	t.forwarder.mutex.Lock()
+	defer t.forwarder.mutex.Unlock()
 	delete(t.pending, id)
 	if conn := t.conns[pending.target]; conn != nil && pending.answer == nil {
 		conn.Send((&request{id: id, kind: kindAbandon}).encode())
@@ -164,8 +153,8 @@ func (t *requestTable) endRequest(id uint64, pending *pendingRequest) {
 }
 
 func (t *requestTable) HandleOpen(conn base.Conn) {
-	t.node.mutex.Lock()
-	defer t.node.mutex.Unlock()
+	t.forwarder.mutex.Lock()
+	defer t.forwarder.mutex.Unlock()
 	if !conn.IsOutbound() {
 		return
 	}
@@ -178,8 +167,8 @@ func (t *requestTable) HandleOpen(conn base.Conn) {
 }
 
 func (t *requestTable) HandleDialError(peer string, err error) {
-	t.node.mutex.Lock()
-	defer t.node.mutex.Unlock()
+	t.forwarder.mutex.Lock()
+	defer t.forwarder.mutex.Unlock()
 	delete(t.conns, peer)
 	for _, pending := range t.listPending() {
 		if pending.target == peer && pending.answer == nil {
@@ -194,8 +183,8 @@ func (t *requestTable) HandleClose(conn base.Conn, err error) {
 		t.HandleDialError(conn.Peer(), err)
 		return
 	}
-	t.node.mutex.Lock()
-	defer t.node.mutex.Unlock()
+	t.forwarder.mutex.Lock()
+	defer t.forwarder.mutex.Unlock()
 	for key, cancel := range t.served {
 		if key.conn == conn {
 			cancel()
@@ -213,7 +202,7 @@ func (t *requestTable) HandleFrame(conn base.Conn, frame []byte) {
 		err = t.receiveRequest(conn, frame)
 	}
 	if err != nil {
-		t.node.logger.Warn("a node sent a malformed frame", "peer", conn.Peer(), "error", err)
+		t.forwarder.options.Logger.Warn("a node sent a malformed frame", "peer", conn.Peer(), "error", err)
 		conn.Close()
 	}
 }
@@ -223,8 +212,8 @@ func (t *requestTable) receiveResponse(conn base.Conn, frame []byte) error {
 	if t.closesOnMove && base.GetCode(answer.err) == base.CodeMoved && !isShardRefusal(answer.err) {
 		conn.Close()
 	}
-	t.node.mutex.Lock()
-	defer t.node.mutex.Unlock()
+	t.forwarder.mutex.Lock()
+	defer t.forwarder.mutex.Unlock()
 	switch pending := t.pending[id]; {
 	case err != nil || pending == nil:
 	case isProbeAnswer(answer.err):
@@ -244,9 +233,9 @@ func (t *requestTable) receiveRequest(conn base.Conn, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	n, key := t.node, servedKey{conn, message.id}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	f, key := t.forwarder, servedKey{conn, message.id}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if cancel := t.served[key]; cancel != nil || message.kind == kindAbandon {
 		if cancel != nil && message.kind == kindAbandon {
 			cancel()
@@ -257,15 +246,15 @@ func (t *requestTable) receiveRequest(conn base.Conn, frame []byte) error {
 		conn.Send((&response{err: errUnknownProbe}).encode(message.id))
 		return nil
 	}
-	ctx, cancel := context.WithCancel(n.lifetime)
+	ctx, cancel := context.WithCancel(f.options.Lifetime)
 	t.served[key] = cancel
-	n.scheduler.Go(func() {
+	f.scheduler.Go(func() {
 		if answer := t.execute(ctx, conn.Peer(), message); ctx.Err() == nil {
 			t.sendResponse(ctx, conn, &message, &answer)
 		}
 		cancel()
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		delete(t.served, key)
 	})
 	return nil

@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxCachedEpochs bounds requestTable.owners. Each takeover adds one epoch.
+	// maxCachedEpochs bounds Forwarder.owners. Each takeover adds one epoch.
 	maxCachedEpochs = 1 << 14
 	// submitResultTimeout bounds how long a submitter lacks the id of its committed call. A repeated request finds that call
 	// only while its idempotency key is retained.
@@ -23,60 +23,58 @@ const (
 
 // Submit commits call on the instance that owns its idempotency key, and returns a call with at least its id. With
 // awaitsResult, another node answers with the final state and the response of a call that ends soon, which saves a request.
-func (n *Node) Submit(ctx context.Context, call *protocol.CallRequest, awaitsResult bool) (engine.Call, error) {
+func (f *Forwarder) Submit(ctx context.Context, call *protocol.CallRequest, awaitsResult bool) (engine.Call, error) {
 	if err := cmp.Or(
 		engine.CheckOutsideTransaction(ctx),
-		checkKeyedPayloadSize("request", call.Payload, n.options.Limits.MaxPayloadBytes),
-		call.CheckRoutingKey(n.options.GetDirectory(), &n.options.Limits),
-		n.checkHookIsDeclared(call.Method),
+		checkKeyedPayloadSize("request", call.Payload, f.options.Limits.MaxPayloadBytes),
+		call.CheckRoutingKey(f.options.GetDirectory(), &f.options.Limits),
+		f.checkHookIsDeclared(call.Method),
 	); err != nil {
 		return engine.Call{}, err
 	}
 	engine.MarkCompensation(ctx, call)
-	call.RequiresResultHook = slices.Contains(n.options.ResultHooks, call.Method)
+	call.RequiresResultHook = slices.Contains(f.options.ResultHooks, call.Method)
 	call.MayRepeat, call.Submitter = engine.MayRepeat(ctx), engine.GetSubmitter(ctx)
 	engine.NoteUnsavedWork(ctx)
-	engine.InterceptCall(ctx, n.options.Interceptor, call, n.logger.Warn)
-	service := n.options.Self.Service
-	owner, hasOwner := n.options.GetDirectory().GetKeyOwner(service, directory.GetShard(call.IdempotencyKey))
+	engine.InterceptCall(ctx, f.options.Interceptor, call, f.options.Logger.Warn)
+	service := f.options.Service
+	owner, hasOwner := f.options.GetDirectory().GetKeyOwner(service, directory.GetShard(call.IdempotencyKey))
 	if !hasOwner {
 		return engine.Call{}, base.Errorf(base.CodeInvalidArgument,
 			`Submit needs "instances" or "shards" for service %q in the directory, so that a key keeps its owner when a node is added`, service)
 	}
 	call.IsAwaitedByRedrive = engine.IsAwaitedByRedrive(ctx, owner)
-	awaitsResult = awaitsResult && (*n.leaders.Load())[owner].node != n.options.Self.Name
-	answer, err := n.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
+	awaitsResult = awaitsResult && f.host.GetLeader(owner).Node != f.options.Node
+	answer, err := f.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
 	if err == nil {
-		n.rememberOwner(answer.call.ID, answer.instance)
+		f.RememberOwner(answer.call.ID.Epoch, answer.instance)
 		err = engine.NoteSubmittedCall(ctx, answer.call.ID, answer.instance)
 	}
 	return answer.call, err
 }
 
 // Cancel commits a cancel request on the instance that made the call id.
-func (n *Node) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error) {
+func (f *Forwarder) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error) {
 	if err := engine.CheckOutsideTransaction(ctx); err != nil {
 		return base.CancelID{}, err
 	}
-	owner, err := n.findOwner(ctx, id)
+	owner, err := f.findOwner(ctx, id)
 	if err != nil {
 		return base.CancelID{}, err
 	}
-	n.mutex.Lock()
-	token := max(n.random.Uint64(), record.NoCancelToken+1)
-	n.mutex.Unlock()
-	answer, err := n.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
+	token := max(f.host.DrawRandom(), record.NoCancelToken+1)
+	answer, err := f.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
 	return answer.cancelID, err
 }
 
 // WaitForCall is engine.WaitForCall on the instance that made the call id.
-func (n *Node) WaitForCall(
+func (f *Forwarder) WaitForCall(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
 	if err := engine.CheckOutsideTransaction(ctx); err != nil {
 		return err
 	}
-	if running, kernel := n.findLocalOwner(id); running != nil && kernel.queries.activeEngine.Load() == running {
+	if running, kernel := f.findLocalOwner(id); running != nil && kernel.IsKnownActive(running) {
 		// This copies neither a request nor the call. After an error of the engine, a request finds the next one.
 		hasRead := false
 		err := running.WaitForCall(ctx, id, payloads, condition, func(call *engine.Call) error {
@@ -87,36 +85,31 @@ func (n *Node) WaitForCall(
 			return err
 		}
 	}
-	return n.waitForCallByRequest(ctx, id, payloads, condition, read)
+	return f.waitForCallByRequest(ctx, id, payloads, condition, read)
 }
 
-// findCompensation is engine.FindCompensation on the instance that made the call submittedID.
-func (n *Node) findCompensation(ctx context.Context, submittedID, undoneID base.CallID) (base.CallID, base.State, error) {
+// FindCompensation is engine.FindCompensation on the instance that made the call submittedID.
+func (f *Forwarder) FindCompensation(ctx context.Context, submittedID, undoneID base.CallID) (base.CallID, base.State, error) {
 	var answer response
-	owner, err := n.findOwner(ctx, submittedID)
+	owner, err := f.findOwner(ctx, submittedID)
 	if err == nil {
-		answer, err = n.sendRequest(ctx, request{kind: kindFindCompensation, instance: owner, callID: undoneID})
+		answer, err = f.sendRequest(ctx, request{kind: kindFindCompensation, instance: owner, callID: undoneID})
 	}
 	return answer.call.ID, answer.call.State, err
 }
 
 // findLocalOwner returns the engine that made the call id, or nil unless the node knows that it runs that engine.
-func (n *Node) findLocalOwner(id base.CallID) (*engine.Engine, *Kernel) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if known := n.instances[n.requests.owners[id.Epoch]]; known != nil && known.isReady() {
-		return known.engine, known.kernel
-	}
-	return nil, nil
+func (f *Forwarder) findLocalOwner(id base.CallID) (*engine.Engine, Kernel) {
+	return f.host.FindEngine(f.getOwner(id.Epoch))
 }
 
-func (n *Node) waitForCallByRequest(
+func (f *Forwarder) waitForCallByRequest(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
-	owner, err := n.findOwner(ctx, id)
+	owner, err := f.findOwner(ctx, id)
 	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads, condition: condition}); err == nil; {
 		var answer response
-		if answer, err = n.sendRequest(ctx, message); err == nil && condition.IsSatisfiedBy(answer.call.Summarize()) {
+		if answer, err = f.sendRequest(ctx, message); err == nil && condition.IsSatisfiedBy(answer.call.Summarize()) {
 			return read(&answer.call)
 		}
 		message.condition.MinRevision = answer.call.Revision + 1
@@ -124,36 +117,37 @@ func (n *Node) waitForCallByRequest(
 	return err
 }
 
-func (t *requestTable) rememberOwner(epoch base.Epoch, instance string) {
-	if len(t.owners) == maxCachedEpochs {
-		clear(t.owners)
+// RememberOwner records that instance has made the calls of epoch.
+func (f *Forwarder) RememberOwner(epoch base.Epoch, instance string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.owners) == maxCachedEpochs && f.owners[epoch] != instance {
+		clear(f.owners)
 	}
-	t.owners[epoch] = instance
+	f.owners[epoch] = instance
 }
 
-func (n *Node) rememberOwner(id base.CallID, instance string) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.requests.rememberOwner(id.Epoch, instance)
+func (f *Forwarder) getOwner(epoch base.Epoch) string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.owners[epoch]
 }
 
 // findOwner returns the instance that made the call id. For an epoch that is new to it, the node asks all of them at once.
-func (n *Node) findOwner(ctx context.Context, id base.CallID) (owner string, err error) {
-	n.mutex.Lock()
-	owner = n.requests.owners[id.Epoch]
-	n.mutex.Unlock()
-	if _, isListed := n.options.GetDirectory().GetInstance(owner); isListed {
+func (f *Forwarder) findOwner(ctx context.Context, id base.CallID) (owner string, err error) {
+	owner = f.getOwner(id.Epoch)
+	if _, isListed := f.options.GetDirectory().GetInstance(owner); isListed {
 		return owner, nil
 	}
 	searchCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	names, ended := n.options.GetDirectory().ListServiceNames(n.options.Self.Service), n.scheduler.NewSignal()
+	names, ended := f.options.GetDirectory().ListServiceNames(f.options.Service), f.scheduler.NewSignal()
 	search := &ownerSearch{remainingCount: len(names)}
 	for _, name := range names {
-		n.scheduler.Go(func() {
-			_, err := n.sendRequest(searchCtx, request{kind: kindRead, instance: name, callID: id})
-			n.mutex.Lock()
-			defer n.mutex.Unlock()
+		f.scheduler.Go(func() {
+			_, err := f.sendRequest(searchCtx, request{kind: kindRead, instance: name, callID: id})
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
 			if search.addAnswer(name, err) {
 				ended.Notify()
 			}
@@ -164,17 +158,17 @@ func (n *Node) findOwner(ctx context.Context, id base.CallID) (owner string, err
 			return "", err
 		}
 	}
-	n.mutex.Lock()
+	f.mutex.Lock()
 	owner, err = search.owner, search.err
-	n.mutex.Unlock()
+	f.mutex.Unlock()
 	if owner == "" {
-		return "", cmp.Or(err, error(base.Errorf(base.CodeUnknownCall, "no instance of service %s has made call %q", n.options.Self.Service, id)))
+		return "", cmp.Or(err, error(base.Errorf(base.CodeUnknownCall, "no instance of service %s has made call %q", f.options.Service, id)))
 	}
-	n.rememberOwner(id, owner)
+	f.RememberOwner(id.Epoch, owner)
 	return owner, nil
 }
 
-// ownerSearch collects the answers of findOwner. Node.mutex guards it.
+// ownerSearch collects the answers of findOwner. Forwarder.mutex guards it.
 type ownerSearch struct {
 	remainingCount int
 	owner          string
@@ -194,36 +188,30 @@ func (s *ownerSearch) addAnswer(instance string, err error) (isDone bool) {
 }
 
 // executeRequest runs message on this node. An error has CodeMoved if another attempt may succeed.
-func (n *Node) executeRequest(ctx context.Context, message request) (answer response) {
-	switch now := n.scheduler.Now(); {
+func (f *Forwarder) executeRequest(ctx context.Context, message request) (answer response) {
+	switch now := f.scheduler.Now(); {
 	case message.kind == kindClock:
-		return response{clock: processTime{n.processID, now.Monotonic}}
+		return response{clock: processTime{f.options.ProcessID, now.Monotonic}}
 	case message.startTime == processTime{}:
 		message.call.SetSubmitTime(now.Monotonic)
-	case message.startTime.processID != n.processID:
+	case message.startTime.processID != f.options.ProcessID:
 		return response{err: errRerouted}
 	default:
 		message.call.SetSubmitTime(message.startTime.monotonic)
 	}
-	var running *engine.Engine
-	var kernel *Kernel
-	n.mutex.Lock()
-	if known := n.instances[message.instance]; known != nil && known.isReady() {
-		running, kernel = known.engine, known.kernel
-	}
-	n.mutex.Unlock()
+	running, kernel := f.host.FindEngine(message.instance)
 	if running == nil {
 		return response{err: errRerouted}
 	}
 	// A new database may replace a lost one, which has the keys and the calls.
-	err := kernel.waitUntilActive(ctx)
+	err := kernel.WaitUntilActive(ctx)
 	if err == nil {
-		answer, err = n.executeOnEngine(ctx, running, &message)
+		answer, err = f.executeOnEngine(ctx, running, &message)
 	}
 	if err == nil && message.kind == kindSubmit && message.awaitsResult && answer.instance == "" {
-		n.awaitResult(ctx, running, message.call.Method, &answer.call)
+		f.awaitResult(ctx, running, message.call.Method, &answer.call)
 	}
-	isDamaged := base.GetCode(err) == base.CodeCorrupt && kernel.isStoppedBy(ctx, running, err)
+	isDamaged := base.GetCode(err) == base.CodeCorrupt && kernel.IsStoppedBy(ctx, running, err)
 	if cause := running.Err(); isDamaged || cause != nil && errors.Is(err, cause) {
 		err = errRerouted
 	}
@@ -232,8 +220,8 @@ func (n *Node) executeRequest(ctx context.Context, message request) (answer resp
 }
 
 // awaitResult completes submitted, which has only its id, if that call ends within submitResultTimeout.
-func (n *Node) awaitResult(ctx context.Context, running *engine.Engine, method base.MethodName, submitted *engine.Call) {
-	ctx, cancel := base.WithTimeout(ctx, n.scheduler, submitResultTimeout)
+func (f *Forwarder) awaitResult(ctx context.Context, running *engine.Engine, method base.MethodName, submitted *engine.Call) {
+	ctx, cancel := base.WithTimeout(ctx, f.scheduler, submitResultTimeout)
 	defer cancel()
 	condition := record.WaitCondition{Kind: record.WaitForResult, Method: method}
 	// After an error, the submitter waits with a request of its own, which reports a lasting one.
@@ -243,12 +231,12 @@ func (n *Node) awaitResult(ctx context.Context, running *engine.Engine, method b
 	})
 }
 
-func (n *Node) executeOnEngine(ctx context.Context, running *engine.Engine, message *request) (response, error) {
+func (f *Forwarder) executeOnEngine(ctx context.Context, running *engine.Engine, message *request) (response, error) {
 	var answer response
 	var err error
 	switch message.kind {
 	case kindSubmit:
-		return n.executeSubmit(ctx, running, message)
+		return f.executeSubmit(ctx, running, message)
 	case kindCancel:
 		err = running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
 			answer.cancelID, err = tx.CancelWithToken(message.callID, message.cancelToken)

@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ const (
 	maxLeaderClockCount = 256
 )
 
-// leaderClock follows the clock of one process. Node.mutex guards it.
+// leaderClock follows the clock of one process. Forwarder.mutex guards it.
 type leaderClock struct {
 	processID uint64
 	// reading is zero until the first answer.
@@ -33,34 +33,32 @@ func (r clockReading) getUncertainty(now time.Duration) time.Duration {
 	return r.receivedAt - r.sentAt + (now-r.receivedAt)/clockDriftDivisor
 }
 
-func (n *Node) findLeaderClock(processID uint64) *leaderClock {
-	if index := slices.IndexFunc(n.requests.leaderClocks, func(clock *leaderClock) bool { return clock.processID == processID }); index >= 0 {
-		return n.requests.leaderClocks[index]
+func (f *Forwarder) findLeaderClock(processID uint64) *leaderClock {
+	if index := slices.IndexFunc(f.leaderClocks, func(clock *leaderClock) bool { return clock.processID == processID }); index >= 0 {
+		return f.leaderClocks[index]
 	}
 	return nil
 }
 
-// followLeaderClock reads the clock of the other process that runs held, if that is due.
-func (n *Node) followLeaderClock(held *instance) {
-	leader, now := held.runner, n.getTime()
-	if _, isRunning := n.members.findRun(held); !isRunning || n.isPinned() || n.isLeaving {
-		return
-	}
-	clock := n.findLeaderClock(leader.processID)
+// FollowLeaderClock reads the clock of the process processID of node, which runs instance, if that is due.
+func (f *Forwarder) FollowLeaderClock(instance, node string, processID uint64, timeout time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := f.getTime()
+	clock := f.findLeaderClock(processID)
 	if clock == nil {
-		clock = n.addLeaderClock(leader.processID)
+		clock = f.addLeaderClock(processID)
 	} else if now < clock.nextReadTime {
 		return
 	}
 	clock.nextReadTime = now + leaderClockInterval
-	timeout := n.scaleTimeout(responseTimeout)
-	n.scheduler.Go(func() {
-		ctx, cancel := base.WithTimeout(n.lifetime, n.scheduler, timeout)
+	f.scheduler.Go(func() {
+		ctx, cancel := base.WithTimeout(f.options.Lifetime, f.scheduler, timeout)
 		defer cancel()
-		reading, err := n.readClock(ctx, held.name, leader.node)
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		switch now := n.getTime(); {
+		reading, err := f.readClock(ctx, instance, node)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		switch now := f.getTime(); {
 		case err != nil || reading.remote.processID != clock.processID:
 			clock.nextReadTime = now + leaderClockRetryDelay
 		case clock.reading == clockReading{} || reading.getUncertainty(now) <= clock.reading.getUncertainty(now) || reading.contradicts(clock.reading):
@@ -81,10 +79,10 @@ func (r clockReading) getLowerBound(local time.Duration) time.Duration {
 }
 
 // addLeaderClock replaces the clock that was read longest ago if there are too many.
-func (n *Node) addLeaderClock(processID uint64) *leaderClock {
+func (f *Forwarder) addLeaderClock(processID uint64) *leaderClock {
 	added := &leaderClock{processID: processID}
-	if clocks := n.requests.leaderClocks; len(clocks) < maxLeaderClockCount {
-		n.requests.leaderClocks = append(n.requests.leaderClocks, added)
+	if clocks := f.leaderClocks; len(clocks) < maxLeaderClockCount {
+		f.leaderClocks = append(f.leaderClocks, added)
 	} else {
 		slices.SortStableFunc(clocks, func(a, b *leaderClock) int { return cmp.Compare(a.nextReadTime, b.nextReadTime) })
 		clocks[0] = added
@@ -92,15 +90,15 @@ func (n *Node) addLeaderClock(processID uint64) *leaderClock {
 	return added
 }
 
-// readProcessClock is a deadlineclock.ReadFunc. It takes the mutex.
-func (n *Node) readProcessClock(processID uint64) (time.Duration, bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if processID == n.processID {
-		return n.getTime(), true
+// ReadProcessClock is a deadlineclock.ReadFunc.
+func (f *Forwarder) ReadProcessClock(processID uint64) (time.Duration, bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if processID == f.options.ProcessID {
+		return f.getTime(), true
 	}
-	if clock := n.findLeaderClock(processID); clock != nil && clock.reading != (clockReading{}) {
-		return clock.reading.getLowerBound(n.getTime()), true
+	if clock := f.findLeaderClock(processID); clock != nil && clock.reading != (clockReading{}) {
+		return clock.reading.getLowerBound(f.getTime()), true
 	}
 	return 0, false
 }

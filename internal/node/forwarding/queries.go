@@ -1,4 +1,4 @@
-package node
+package forwarding
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,92 +63,101 @@ func (q *registeredQuery) buildResponse(ctx context.Context, scheduler base.Sche
 	return encodeResponse()
 }
 
-// queryRegistry holds the queries of a Kernel. Node.mutex guards it, except for activeEngine.
-type queryRegistry struct {
-	// activeEngine is the latest engine that was seen in base.ModeActive.
-	activeEngine atomic.Pointer[engine.Engine]
-	byName       map[base.MethodName]*registeredQuery
+// QueryRegistry holds the queries of a kernel. The zero value is empty.
+type QueryRegistry struct {
+	mutex  sync.Mutex
+	byName map[base.MethodName]*registeredQuery
 	// err holds the invalid registrations, which Start reports.
 	err       error
 	isStarted bool
 }
 
-// RegisterQuery adds handler at Start, which also reports declarationErr.
-func (k *Kernel) RegisterQuery(name base.MethodName, policy protocol.Policy, handler QueryHandler, declarationErr error) {
-	k.Node.mutex.Lock()
-	defer k.Node.mutex.Unlock()
-	registry := &k.queries
+// Register adds the handler of an instance of service at Start, which also reports declarationErr.
+func (r *QueryRegistry) Register(service string, name base.MethodName, policy protocol.Policy, handler QueryHandler, declarationErr error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	switch {
-	case registry.isStarted:
+	case r.isStarted:
 		panic(fmt.Sprintf("callkernel: handler of query %s after Start", name))
 	case declarationErr != nil:
-		registry.err = errors.Join(registry.err, declarationErr)
-	case name.Service != k.Self.Service:
-		registry.err = errors.Join(registry.err, base.Errorf(base.CodeInvalidArgument, "query %s cannot be handled by service %s", name, k.Self.Service))
-	case registry.byName[name] != nil:
-		registry.err = errors.Join(registry.err, base.Errorf(base.CodeInvalidArgument, "query %s has two handlers", name))
-	case registry.byName == nil:
-		registry.byName = map[base.MethodName]*registeredQuery{name: newRegisteredQuery(handler, policy)}
+		r.err = errors.Join(r.err, declarationErr)
+	case name.Service != service:
+		r.err = errors.Join(r.err, base.Errorf(base.CodeInvalidArgument, "query %s cannot be handled by service %s", name, service))
+	case r.byName[name] != nil:
+		r.err = errors.Join(r.err, base.Errorf(base.CodeInvalidArgument, "query %s has two handlers", name))
+	case r.byName == nil:
+		r.byName = map[base.MethodName]*registeredQuery{name: newRegisteredQuery(handler, policy)}
 	default:
-		registry.byName[name] = newRegisteredQuery(handler, policy)
+		r.byName[name] = newRegisteredQuery(handler, policy)
 	}
 }
 
-func (k *Kernel) startQueries() error {
-	k.Node.mutex.Lock()
-	defer k.Node.mutex.Unlock()
-	k.queries.isStarted = k.queries.err == nil
-	return k.queries.err
+// Start ends the registration, unless it returns the errors of invalid ones.
+func (r *QueryRegistry) Start() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isStarted = r.err == nil
+	return r.err
 }
 
-func newQueryTable(n *Node) requestTable {
-	table := newRequestTable(n, n.mux.NewQueryEndpoint())
-	table.execute, table.noteSilence, table.closesOnMove = n.answerQuery, n.mux.SuspectInstance, true
+// findQuery returns a nil query if name has no handler. The registry can be nil.
+func (r *QueryRegistry) findQuery(name base.MethodName) (query *registeredQuery, isStarted bool) {
+	if r == nil {
+		return nil, false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.byName[name], r.isStarted
+}
+
+func newQueryTable(f *Forwarder) requestTable {
+	table := newRequestTable(f, f.options.QueryNetwork)
+	table.execute, table.noteSilence, table.closesOnMove = f.answerQuery, f.options.SuspectInstance, true
 	table.hasLeft = func(string, string) bool { return false } // The multiplexer closes the connection then.
 	return table
 }
 
 // Query asks the instance that owns routingKey, and repeats that through failovers until its timeout.
-func (n *Node) Query(ctx context.Context, name base.MethodName, routingKey string, payload []byte) ([]byte, error) {
+func (f *Forwarder) Query(ctx context.Context, name base.MethodName, routingKey string, payload []byte) ([]byte, error) {
 	if err := cmp.Or(engine.CheckOutsideTransaction(ctx), base.ValidateKey("routing key", routingKey)); err != nil {
 		return nil, err
 	}
-	if err := record.CheckSize("request", len(payload), n.options.Limits.MaxPayloadBytes); err != nil {
+	if err := record.CheckSize("request", len(payload), f.options.Limits.MaxPayloadBytes); err != nil {
 		return nil, err
 	}
 	timeout := defaultQueryTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = deadline.Sub(n.scheduler.Now().Wall.Time())
+		timeout = deadline.Sub(f.scheduler.Now().Wall.Time())
 	} else {
 		var cancel context.CancelFunc
-		ctx, cancel = base.WithTimeout(ctx, n.scheduler, defaultQueryTimeout)
+		ctx, cancel = base.WithTimeout(ctx, f.scheduler, defaultQueryTimeout)
 		defer cancel()
 	}
 	message := request{kind: kindQuery, call: protocol.CallRequest{Method: name, RoutingKey: routingKey, Payload: payload}}
 	message.call.Deadline = protocol.NewRelativeTime(timeout)
-	engine.InterceptCall(ctx, n.options.Interceptor, &message.call, n.logger.Warn)
+	engine.InterceptCall(ctx, f.options.Interceptor, &message.call, f.options.Logger.Warn)
 	if engine.IsInsideFunction(ctx) {
 		message.queryDepth = uint8(min(database.GetQueryDepth(ctx)+1, maxQueryDepth))
 	}
 	lastProblem := "it has not answered"
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		var err error
-		if message.instance, err = n.findKeyOwner(name.Service, routingKey); err != nil {
+		if message.instance, err = f.findKeyOwner(name.Service, routingKey); err != nil {
 			return nil, err
 		}
-		answer := n.queries.forward(ctx, message, message.instance)
+		answer := f.queries.forward(ctx, message, message.instance)
 		if base.GetCode(answer.err) != base.CodeMoved {
 			if answer.err == nil || ctx.Err() == nil {
 				return answer.call.Response.Data, answer.getQueryError()
 			}
 			break
 		}
-		if err := n.Err(); err != nil {
+		if err := f.host.Err(); err != nil {
 			return nil, err
 		}
 		lastProblem = strings.TrimPrefix(answer.err.Error(), string(base.CodeMoved)+": ")
 		if attempt > 0 { // The first failure is usually a move that has completed.
-			_ = base.WaitWithTimeout(ctx, n.scheduler, n.scheduler.NewSignal(), requestRetryDelay) // The loop checks the context.
+			_ = base.WaitWithTimeout(ctx, f.scheduler, f.scheduler.NewSignal(), requestRetryDelay) // The loop checks the context.
 		}
 	}
 	return nil, fmt.Errorf("%w: query %s to instance %s: %s", context.Cause(ctx), name, message.instance, lastProblem)
@@ -175,8 +185,8 @@ type applicationError struct{ error }
 
 func (e applicationError) Unwrap() error { return e.error }
 
-func (n *Node) findKeyOwner(service, routingKey string) (string, error) {
-	snapshot := n.options.GetDirectory()
+func (f *Forwarder) findKeyOwner(service, routingKey string) (string, error) {
+	snapshot := f.options.GetDirectory()
 	if _, isListed := snapshot.GetService(service); !isListed {
 		return "", base.Errorf(base.CodeUnknownService, "service %q is not in the directory", service)
 	}
@@ -188,20 +198,15 @@ func (n *Node) findKeyOwner(service, routingKey string) (string, error) {
 }
 
 // answerQuery serves a request of a node of callerService. Its error has CodeMoved only if another attempt may succeed.
-func (n *Node) answerQuery(ctx context.Context, callerService string, message request) response {
+func (f *Forwarder) answerQuery(ctx context.Context, callerService string, message request) response {
 	name := message.call.Method
-	var kernel *Kernel
-	var query *registeredQuery
-	n.mutex.Lock()
-	if known := n.instances[message.instance]; known != nil && known.kernel != nil && known.kernel.queries.isStarted {
-		kernel, query = known.kernel, known.kernel.queries.byName[name]
-	}
-	n.mutex.Unlock()
+	kernel, registry := f.host.FindQueries(message.instance)
+	query, isStarted := registry.findQuery(name)
 	switch {
 	case message.kind != kindQuery:
 		return response{err: base.Errorf(base.CodePermissionDenied, "a request of kind %d is no query", message.kind)}
-	case kernel == nil:
-		return response{err: base.Errorf(base.CodeMoved, "its kernel has not started on node %s", n.options.Self.Name)}
+	case !isStarted:
+		return response{err: base.Errorf(base.CodeMoved, "its kernel has not started on node %s", f.options.Node)}
 	case query == nil:
 		return response{err: base.Errorf(base.CodeUnknownMethod, "instance %s has no handler for query %s", message.instance, name)}
 	case query.policy.RestrictsCallers && !slices.Contains(query.policy.AllowedCallers, callerService):
@@ -212,56 +217,42 @@ func (n *Node) answerQuery(ctx context.Context, callerService string, message re
 		ctx = database.WithQueryDepth(ctx, min(int(message.queryDepth), maxQueryDepth))
 	}
 	info := base.CallInfo{Method: name.String(), Function: "Query", Caller: callerService, Metadata: message.call.Metadata}
-	answer.call.Response.Data, answer.err = kernel.runQuery(ctx, query, directory.GetShard(message.call.RoutingKey), message.call.Payload, info)
+	answer.call.Response.Data, answer.err = f.runQuery(ctx, kernel, query, &message, info)
 	_, answer.isApplicationError = errors.AsType[applicationError](answer.err)
 	return answer
 }
 
-// waitUntilActive keeps a new database from answering before a peer has confirmed it, since it may replace a lost one.
-func (k *Kernel) waitUntilActive(ctx context.Context) error {
-	current := k.current.Load()
-	if current != nil && k.queries.activeEngine.Load() == current {
-		return nil
-	}
-	var err error
-	if current == nil || !current.IsActive() { // The writer can be busy for long, as with a migration.
-		err = k.WaitUntil(ctx, (*protocol.Machine).CheckActive)
-	}
-	if err == nil {
-		k.queries.activeEngine.Store(current)
-	}
-	return err
-}
-
-func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int, payload []byte, info base.CallInfo) (encoded []byte, err error) {
+func (f *Forwarder) runQuery(
+	ctx context.Context, kernel Kernel, query *registeredQuery, message *request, info base.CallInfo,
+) (encoded []byte, err error) {
 	limit := int64(query.policy.ConcurrencyLimit)
 	if limit <= 0 {
 		limit = defaultQueryLimit
 	}
 	defer query.activeCount.Add(-1)
 	if activeCount := query.activeCount.Add(1); activeCount > limit {
-		return nil, base.Errorf(base.CodeBacklogFull, "instance %s already has %d of these queries", k.Self.Name, limit)
+		return nil, base.Errorf(base.CodeBacklogFull, "instance %s already has %d of these queries", message.instance, limit)
 	} else if activeCount <= maxGrownStackCount {
 		growStack(0)
 	}
 	if timeout := query.policy.AttemptTimeout; timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = base.WithTimeout(ctx, k.Node.scheduler, timeout)
+		ctx, cancel = base.WithTimeout(ctx, f.scheduler, timeout)
 		defer cancel()
 	}
-	if err := k.waitUntilActive(ctx); err != nil {
+	if err := kernel.WaitUntilActive(ctx); err != nil {
 		return nil, base.Errorf(base.CodeMoved, "%w", err)
 	}
 	hasRun := false
 	var handlerErr error
 	admission := query.admissions[database.GetQueryDepth(ctx)]
-	executionCtx, endExecution := engine.InterceptExecution(ctx, k.Node.options.Interceptor, info, k.Node.logger.Warn)
-	err = k.runAdmittedView(executionCtx, admission, func(ctx context.Context, tx *engine.Tx) error {
-		if err := k.checkShardIsOwned(tx, shard); err != nil {
+	executionCtx, endExecution := engine.InterceptExecution(ctx, f.options.Interceptor, info, f.options.Logger.Warn)
+	err = f.runAdmittedView(executionCtx, kernel, admission, func(ctx context.Context, tx *engine.Tx) error {
+		if err := f.checkShardIsOwned(tx, message.instance, directory.GetShard(message.call.RoutingKey)); err != nil {
 			return err
 		}
 		hasRun = true
-		encoded, handlerErr = query.buildResponse(ctx, k.Node.scheduler, tx, payload)
+		encoded, handlerErr = query.buildResponse(ctx, f.scheduler, tx, message.call.Payload)
 		if handlerErr == nil || ctx.Err() == nil {
 			admission.recordResponse(len(encoded))
 		} else {
@@ -272,16 +263,16 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 	endExecution(err)
 	switch {
 	case err == nil:
-		if err := record.CheckSize("response", len(encoded), k.Node.options.Limits.MaxPayloadBytes); err != nil {
+		if err := record.CheckSize("response", len(encoded), f.options.Limits.MaxPayloadBytes); err != nil {
 			return nil, err
 		}
 		return encoded, nil
 	case errors.Is(context.Cause(ctx), context.DeadlineExceeded):
 		return nil, base.Errorf(base.CodeAttemptTimeout, "the query exceeded its handler's timeout of %s", query.policy.AttemptTimeout)
-	case !hasRun || k.Err() != nil:
+	case !hasRun || kernel.Err() != nil:
 		return nil, base.Errorf(base.CodeMoved, "%w", err)
 	case base.GetCode(err) == base.CodeMoved && base.GetCode(handlerErr) != base.CodeMoved:
-		return nil, err // View has found the replica damaged, and k.Err is nil until the writer has stopped.
+		return nil, err // View has found the replica damaged, and kernel.Err is nil until the writer has stopped.
 	case base.IsApplicationError(err):
 		return nil, applicationError{protocol.ConvertHandlerError(err)}
 	}
@@ -289,12 +280,12 @@ func (k *Kernel) runQuery(ctx context.Context, query *registeredQuery, shard int
 }
 
 // runAdmittedView waits for admission before View, so that a waiting query holds no snapshot.
-func (k *Kernel) runAdmittedView(ctx context.Context, admission *queryAdmission, read func(context.Context, *engine.Tx) error) error {
-	if err := admission.acquireSlot(ctx, k.Node.scheduler); err != nil {
+func (f *Forwarder) runAdmittedView(ctx context.Context, kernel Kernel, admission *queryAdmission, read engine.TxFunc) error {
+	if err := admission.acquireSlot(ctx, f.scheduler); err != nil {
 		return err
 	}
 	defer admission.releaseSlot()
-	return k.View(ctx, read)
+	return kernel.View(ctx, read)
 }
 
 // growStack makes the runtime enlarge the goroutine's stack to what SQLite needs. A growth costs time for each frame on the
