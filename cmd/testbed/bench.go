@@ -39,7 +39,7 @@ It runs after the kernel, or for latency in turns with it.`,
 		},
 	}
 	flags := command.Flags()
-	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of the measurement, for the kernel and again for the floor")
+	flags.DurationVar(&options.Duration, "duration", 0, "length of the measurement (default: 10 s), or of each round of capacity (default: 2 s)")
 	flags.DurationVar(&options.Warmup, "warmup", 0, "load time before the measurement (default: 3 to 6 s, by benchmark)")
 	flags.DurationVar(&options.Retention, "retention", 2*time.Second, "retention of finished calls; it is short so that GC runs within the measurement")
 	flags.IntVar(&options.InstanceCount, "instances", 0, "number of instances (default: by benchmark)")

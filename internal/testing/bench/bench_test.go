@@ -129,7 +129,7 @@ func (s *recordingSystem) executeCall(_ context.Context, call plannedCall) error
 func TestRunRefusesInvalidOptions(t *testing.T) {
 	for expected, options := range map[string]Options{
 		"expected one of capacity, dense, large-echoes": {Name: "fast", Duration: time.Second},
-		"duration is 0s":    {Name: "dense"},
+		"duration is -1s":   {Name: "dense", Duration: -time.Second},
 		"instances is 1":    {Name: "dense", Duration: time.Second, InstanceCount: 1},
 		"retention is -1s":  {Name: "dense", Duration: time.Second, Retention: -time.Second},
 		"concurrency is -1": {Name: "dense", Duration: time.Second, Concurrency: -1},

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	payloadBytes = 256
+	defaultDuration = 10 * time.Second
+	payloadBytes    = 256
 	// With these values of the Zipf distribution, the busiest routing key has 9% of the calls.
 	keyCount    = 100_000
 	keyExponent = 1.01
@@ -40,7 +41,9 @@ type benchmark struct {
 	// three instances, so that none needs further nodes.
 	searchesCapacity bool
 	warmup           time.Duration
-	load             load
+	// duration replaces defaultDuration, unless it is 0.
+	duration time.Duration
+	load     load
 }
 
 var (
@@ -58,7 +61,7 @@ var benchmarks = map[string]benchmark{
 	"sparse": {instanceCount: 60, serviceWeights: sparseServiceWeights, warmup: 6 * time.Second, load: sparseLoad},
 	"capacity": {
 		instanceCount: nodesPerCore * runtime.GOMAXPROCS(0), serviceWeights: sparseServiceWeights, searchesCapacity: true,
-		warmup: 3 * time.Second, load: sparseLoad,
+		warmup: 3 * time.Second, duration: 2 * time.Second, load: sparseLoad,
 	},
 	"latency": {
 		instanceCount:       2,

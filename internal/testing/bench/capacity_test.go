@@ -8,42 +8,58 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// searchModel searches a system that holds the p99 up to limit, except that the round with invertedIndex has the opposite outcome.
-func searchModel(t *testing.T, limit float64, invertedIndex int) (rateFactor float64, holds bool, roundCount int) {
-	first := round{Duration: 8 * time.Second}
-	measured, err := searchCapacity(first, func(tried round) (*measurement, error) {
+// searchModel measures a system whose round holds the p99 if holdsP99 says so. The calls of a round are 1e9 times its rate factor.
+func searchModel(t *testing.T, holdsP99 func(rateFactor float64, roundIndex int) bool) (result *capacityResult, roundCount int) {
+	first := round{Duration: 2 * time.Second}
+	result, err := measureCapacity(first, kernelSearchEffort, func(tried round) (*measurement, error) {
 		require.Equal(t, first.Duration, tried.Duration)
-		result, latency := &measurement{FinishedCount: int64(1000 * tried.RateFactor)}, time.Millisecond
-		if (tried.RateFactor > limit) != (roundCount == invertedIndex) {
-			latency = time.Second
+		measured, latency := &measurement{FinishedCount: int64(1e9 * tried.RateFactor)}, time.Second
+		if holdsP99(tried.RateFactor, roundCount) {
+			latency = time.Millisecond
 		}
 		roundCount++
-		result.Latency.Record(latency)
-		return result, nil
+		measured.Latency.Record(latency)
+		return measured, nil
 	}, io.Discard)
 	require.NoError(t, err)
-	return float64(measured.FinishedCount) / 1000, measured.holdsCapacityP99(), roundCount
+	return result, roundCount
 }
+
+func getRateFactor(measured *measurement) float64 { return float64(measured.FinishedCount) / 1e9 }
 
 func TestSearchFindsHighestRateThatHolds(t *testing.T) {
-	for _, limit := range []float64{0.3, 1, 6, 7} {
-		rateFactor, holds, _ := searchModel(t, limit, -1)
-		require.True(t, holds)
-		require.LessOrEqual(t, rateFactor, limit)
-		require.Greater(t, rateFactor, limit/finalStep)
+	for _, limit := range []float64{0.3, 1, 6, 7, 40} {
+		result, _ := searchModel(t, func(rateFactor float64, _ int) bool { return rateFactor <= limit })
+		require.True(t, result.atCapacity.holdsCapacityP99())
+		require.LessOrEqual(t, getRateFactor(result.atCapacity), limit)
+		require.Greater(t, getRateFactor(result.atCapacity), 0.999*limit/minSearchStep)
 	}
-	_, holds, _ := searchModel(t, 0, -1)
-	require.False(t, holds)
+	result, _ := searchModel(t, func(float64, int) bool { return false })
+	require.False(t, result.atCapacity.holdsCapacityP99())
 }
 
-func TestNoSingleRoundChangesResultOfSearch(t *testing.T) {
-	for _, limit := range []float64{0, 0.3, 7} {
-		expectedFactor, expectedHolds, roundCount := searchModel(t, limit, -1)
+func TestSingleRoundChangesResultOfSearchByAtMostOneStep(t *testing.T) {
+	for _, limit := range []float64{0.3, 7, 20} {
+		_, roundCount := searchModel(t, func(rateFactor float64, _ int) bool { return rateFactor <= limit })
 		for invertedIndex := range roundCount {
-			rateFactor, holds, _ := searchModel(t, limit, invertedIndex)
-			require.Equal(t, expectedFactor, rateFactor, "limit %v, round %d", limit, invertedIndex)
-			require.Equal(t, expectedHolds, holds)
+			result, _ := searchModel(t, func(rateFactor float64, roundIndex int) bool {
+				return (rateFactor <= limit) != (roundIndex == invertedIndex)
+			})
+			require.LessOrEqual(t, getRateFactor(result.atCapacity), limit, "round %d", invertedIndex)
+			require.Greater(t, getRateFactor(result.atCapacity), limit/minSearchStep/minSearchStep, "round %d", invertedIndex)
+			for index, rateFactor := range fixedRateFactors {
+				require.InDelta(t, rateFactor, getRateFactor(result.atFixedRates[index]), 0)
+				require.Equal(t, rateFactor <= limit, result.atFixedRates[index].holdsCapacityP99())
+			}
 		}
+	}
+}
+
+func TestSingleRoundThatHoldsIsNoCapacity(t *testing.T) {
+	_, roundCount := searchModel(t, func(float64, int) bool { return false })
+	for holdingIndex := range roundCount {
+		result, _ := searchModel(t, func(_ float64, roundIndex int) bool { return roundIndex == holdingIndex })
+		require.False(t, result.atCapacity.holdsCapacityP99(), "round %d", holdingIndex)
 	}
 }
 

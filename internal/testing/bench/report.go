@@ -25,6 +25,9 @@ type Report struct {
 	// CallsPerSecondPerCore and its floor's are set by the benchmark "capacity". They are 0 if no rate holds the p99.
 	CallsPerSecondPerCore      *float64 `json:"calls_per_second_per_core,omitempty"`
 	FloorCallsPerSecondPerCore *float64 `json:"floor_calls_per_second_per_core,omitempty"`
+	// FixedRates and FloorFixedRates are measured before the searches. They vary less between runs than the capacity does.
+	FixedRates      []FixedRate `json:"fixed_rates,omitempty"`
+	FloorFixedRates []FixedRate `json:"floor_fixed_rates,omitempty"`
 
 	// LargeCalls is the number of large calls in the window. The other latencies and rates are those of the small calls.
 	LargeCalls int64   `json:"large_calls,omitempty"`
@@ -39,6 +42,17 @@ type Report struct {
 	// CoreBusyShare its share of their time. Near 1, calls queue and share their syncs, so costs per call look lower.
 	CoreMicrosecondsPerCall float64 `json:"core_us_per_call,omitempty"`
 	CoreBusyShare           float64 `json:"core_busy_share,omitempty"`
+}
+
+// FixedRate holds the figures of the benchmark "capacity" at one rate.
+type FixedRate struct {
+	// CallsPerSecondPerCore is the rate of finished calls.
+	CallsPerSecondPerCore  float64         `json:"calls_per_second_per_core"`
+	CPUMicrosecondsPerCall float64         `json:"cpu_us_per_call"`
+	SyncsPerCall           float64         `json:"syncs_per_call"`
+	CoreBusyShare          float64         `json:"core_busy_share"`
+	P50Ms                  report.Quantile `json:"p50_ms"`
+	P99Ms                  report.Quantile `json:"p99_ms"`
 }
 
 func computeRates(measured *measurement, window time.Duration) report.Calls {
@@ -67,16 +81,33 @@ func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
 	r.CollectedBytesPerCall = report.Divide(float64(measured.Counters.CollectedBytes), float64(measured.FinishedCount))
 }
 
-// setCapacity takes the final rounds of the searches. floor may be nil.
-func (r *Report) setCapacity(kernel, floor *measurement, window time.Duration) {
-	compute := func(measured *measurement) *float64 {
-		if !measured.holdsCapacityP99() {
-			return new(0.0)
-		}
-		return new(report.Divide(float64(measured.FinishedCount), window.Seconds()*float64(runtime.GOMAXPROCS(0))))
+// setCapacity takes the results of the searches. floor may be nil.
+func (r *Report) setCapacity(kernel, floor *capacityResult, window time.Duration) {
+	if r.CallsPerSecondPerCore, r.FixedRates = computeCapacity(kernel, window); floor != nil {
+		r.FloorCallsPerSecondPerCore, r.FloorFixedRates = computeCapacity(floor, window)
 	}
-	if r.CallsPerSecondPerCore = compute(kernel); floor != nil {
-		r.FloorCallsPerSecondPerCore = compute(floor)
+}
+
+func computeCapacity(result *capacityResult, window time.Duration) (callsPerSecondPerCore *float64, fixedRates []FixedRate) {
+	coreCount := float64(runtime.GOMAXPROCS(0))
+	for _, measured := range result.atFixedRates {
+		rates := computeRates(measured, window)
+		_, busyShare := computeCoreRates(measured)
+		fixedRates = append(fixedRates, FixedRate{
+			CallsPerSecondPerCore: rates.CallsPerSecond / coreCount, CPUMicrosecondsPerCall: rates.CPUMicrosecondsPerCall,
+			SyncsPerCall: rates.SyncsPerCall, CoreBusyShare: busyShare, P50Ms: rates.OverheadP50Ms, P99Ms: rates.OverheadP99Ms,
+		})
+	}
+	if !result.atCapacity.holdsCapacityP99() {
+		return new(0.0), fixedRates
+	}
+	return new(computeRates(result.atCapacity, window).CallsPerSecond / coreCount), fixedRates
+}
+
+func writeFixedRates(output io.Writer, label string, rates []FixedRate) {
+	for _, rate := range rates {
+		fmt.Fprintf(output, "%-11s %4.0f calls/s per core; per call %4.0f µs of CPU, %.2f syncs; %3.0f%% busy; p50 %s, p99 %s\n",
+			label, rate.CallsPerSecondPerCore, rate.CPUMicrosecondsPerCall, rate.SyncsPerCall, 100*rate.CoreBusyShare, rate.P50Ms, rate.P99Ms)
 	}
 }
 
@@ -99,6 +130,8 @@ func (r *Report) WriteText(output io.Writer) {
 	if max(r.CoreBusyShare, r.FloorCoreBusyShare) > saturatedShare && r.Benchmark == "sparse" {
 		fmt.Fprintln(output, "warning     the cores are saturated, which hides the cost of a sparse call; allow more cores or lower --instances")
 	}
+	writeFixedRates(output, "fixed rate", r.FixedRates)
+	writeFixedRates(output, "its floor", r.FloorFixedRates)
 	if r.CallsPerSecondPerCore != nil {
 		fmt.Fprintf(output, "capacity    %.0f calls/s per core at a p99 of at most %v\n", *r.CallsPerSecondPerCore, maxCapacityP99)
 	}
