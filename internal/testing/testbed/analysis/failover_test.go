@@ -57,13 +57,23 @@ func TestFailoverRunsFromTheFaultWhileACallWaits(t *testing.T) {
 		newCall("trucks.1", base.StateDone, 11, 11.1), newCall("trucks.0", base.StateDone, 14, 14.1))
 	const slowest = "trucks.0 after kill of trucks-2 at 10s"
 	expected := Mobility{
-		Failovers: 1, Moves: 1, FailoverMaxSeconds: 0.8, FailoverSlowest: slowest,
+		Failovers: 1, Moves: 1, FailoverMaxSeconds: 0.8, FailoverSlowest: slowest, FailoverFromFaultMaxSeconds: 0.8, FailoverFromFaultSlowest: slowest,
 		FailoverWithMajorityMaxSeconds: 0.8, FailoverWithMajoritySlowest: slowest,
 	}
 	require.Equal(t, expected, result.Mobility)
 	require.EqualValues(t, 2, result.CallsTouched, "neither another node's instance nor one that has been taken over is touched")
 	require.InDelta(t, 0.3, reportTakeovers(t, 1, kill, steps, late).FailoverMaxSeconds, 1e-9)
 	require.InDelta(t, 0.75, reportTakeovers(t, 2, kill, steps).FailoverMaxSeconds, 1e-9)
+}
+
+func TestFailoverFromFaultIgnoresAnEarlierSlowdown(t *testing.T) {
+	slowdown := newFault(scenario.SlowCPU, 1, 50, "trucks-2")
+	slowdown.Share = 0.1
+	faults, steps := []scenario.Fault{slowdown, newFault(scenario.Kill, 10, 15, "trucks-2")}, []step{{"trucks-2", -1, 0}, {"trucks-3", 11, 11.5}}
+	result := reportTakeovers(t, 1, faults, steps, newCall("trucks.0", base.StateDone, 4, 12))
+	require.InDelta(t, 8, result.FailoverMaxSeconds, 1e-9)
+	require.InDelta(t, 2, result.FailoverFromFaultMaxSeconds, 1e-9)
+	require.Equal(t, "trucks.0 after kill of trucks-2 at 10s", result.FailoverFromFaultSlowest)
 }
 
 func TestTakeoverIsAFailoverHoweverLateItComes(t *testing.T) {
@@ -79,6 +89,7 @@ func TestTakeoverIsAFailoverHoweverLateItComes(t *testing.T) {
 	const slowest = "trucks.0 after pause of trucks-2 at 10s"
 	require.Equal(t, Mobility{
 		Moves: 1, FailoverMaxSeconds: 1, FailoverSlowest: slowest, FailoverWithMajorityMaxSeconds: 1, FailoverWithMajoritySlowest: slowest,
+		FailoverFromFaultMaxSeconds: 1, FailoverFromFaultSlowest: slowest,
 	}, result.Mobility)
 }
 

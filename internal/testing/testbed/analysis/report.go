@@ -53,6 +53,8 @@ type Report struct {
 	DialsPerCall   float64 `json:"dials_per_call"`
 	PacketsPerCall float64 `json:"packets_per_call"`
 
+	ConnectionsPerNode float64 `json:"connections_per_node"`
+
 	Faults             map[scenario.Kind]int `json:"faults"`
 	Kills              int                   `json:"kills"`
 	HostRestarts       int                   `json:"host_restarts"`
@@ -216,6 +218,7 @@ func (r *Report) setProcessFigures(processes *processFigures) {
 	r.ProbesPerCall = report.Divide(float64(r.Counters[report.EventProbeSent]), finishedCount)
 	r.DialsPerCall = report.Divide(float64(r.Counters[report.EventDialStarted]), finishedCount)
 	r.PacketsPerCall = report.Divide(float64(r.Counters[instance.CounterSegments]), finishedCount)
+	r.ConnectionsPerNode = report.Divide(float64(processes.Connections.Total), float64(processes.Connections.NodeCount))
 	r.MessagesDropped = r.Counters[instance.CounterDropped]
 	r.MessagesDelayed = r.Counters[instance.CounterDelayed]
 	r.MessagesDuplicated = r.Counters[instance.CounterDuplicated]

@@ -49,6 +49,7 @@ type processFigures struct {
 	Faults                                                map[scenario.Kind]int
 	Kills, UnexpectedExits, HostRestarts, RecoverCommands int
 	MissingCopies, Snapshots                              int
+	Connections                                           supervisor.ConnectionCount
 	// UnsafeDeletions has a message for each instance that was left with too few copies.
 	UnsafeDeletions []string `json:",omitempty"`
 	LongestRebuild  time.Duration
@@ -129,7 +130,7 @@ func summarizeProcesses(manifest *instance.Manifest, ledger *supervisor.Ledger, 
 	figures := processFigures{
 		Counters: ledger.SumCounters(), Faults: make(map[scenario.Kind]int),
 		Kills: ledger.Kills, UnexpectedExits: ledger.UnexpectedExits, HostRestarts: len(ledger.SupervisorCPU) - 1,
-		RecoverCommands: ledger.RecoverCommands, MissingCopies: ledger.MissingCopies,
+		RecoverCommands: ledger.RecoverCommands, MissingCopies: ledger.MissingCopies, Connections: ledger.Connections,
 		UnsafeDeletions: listUnsafeDeletions(&manifest.Plan, ledger.Copies, start),
 	}
 	for _, rebuild := range ledger.Rebuilds {
@@ -187,6 +188,8 @@ func (f *processFigures) mergeFigures(other *processFigures) {
 	f.HostRestarts += other.HostRestarts
 	f.RecoverCommands += other.RecoverCommands
 	f.MissingCopies += other.MissingCopies
+	f.Connections.Total += other.Connections.Total
+	f.Connections.NodeCount += other.Connections.NodeCount
 	f.Snapshots += other.Snapshots
 	f.UnsafeDeletions = append(f.UnsafeDeletions, other.UnsafeDeletions...)
 	f.LongestRebuild = max(f.LongestRebuild, other.LongestRebuild)

@@ -31,7 +31,8 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "replays     %d calls: %d refused, %d answered from a run, %d unanswered; %d repeats after a lost call or answer\n",
 			r.CallsReplayed, r.ReplaysRefused, r.ReplaysAnswered, r.ReplaysUnanswered, r.ReplaysRepeated)
 	}
-	fmt.Fprintf(output, "processes   %d nodes for %d instances, %d kills, slowest restart %.2f s\n", r.Nodes, r.Instances, r.Kills, r.RecoverySeconds)
+	fmt.Fprintf(output, "processes   %d nodes for %d instances, %.0f connections each, %d kills, slowest restart %.2f s\n",
+		r.Nodes, r.Instances, r.ConnectionsPerNode, r.Kills, r.RecoverySeconds)
 	fmt.Fprintf(output, "replicas    %d; %d commits lost, %d calls in doubt, %d operator actions, %d snapshots\n",
 		r.Replicas, r.CommitsLost, r.CallsInDoubt, r.OperatorActions, r.SnapshotsSent)
 	if r.RebuildMaxSeconds > 0 || r.CopiesMissing > 0 {
@@ -67,6 +68,9 @@ func (f *Mobility) writeMobility(output io.Writer) {
 	if f.Failovers+f.FailoversMissed > 0 {
 		fmt.Fprintf(output, "failovers   %d, and %d missed; the slowest took %.2f s: %s\n",
 			f.Failovers, f.FailoversMissed, f.FailoverMaxSeconds, f.FailoverSlowest)
+		if f.FailoverFromFaultMaxSeconds > 0 && f.FailoverFromFaultMaxSeconds != f.FailoverMaxSeconds {
+			fmt.Fprintf(output, "            not counted from a slowdown, %.2f s: %s\n", f.FailoverFromFaultMaxSeconds, f.FailoverFromFaultSlowest)
+		}
 		if f.FailoverWithMajorityMaxSeconds < f.FailoverMaxSeconds {
 			fmt.Fprintf(output, "            while a majority remained, %.2f s: %s\n", f.FailoverWithMajorityMaxSeconds, f.FailoverWithMajoritySlowest)
 		}

@@ -8,8 +8,14 @@ import (
 )
 
 const (
-	// SampleInterval is also the longest span whose counts are lost when a process is killed.
+	// SampleInterval is the shortest time between two samples. The counts since the last one are lost when a process is killed.
 	SampleInterval = 500 * time.Millisecond
+	// During the load of a run on one host, a single copy waits sampleIntervalPerNode for each node, up to maxLoadSampleInterval.
+	// A sample costs more CPU time than an idle instance uses in 5 s.
+	sampleIntervalPerNode = 10 * time.Millisecond
+	maxLoadSampleInterval = 5 * time.Second
+	// socketInterval is longer than SampleInterval because that measurement makes two system calls for each connection.
+	socketInterval = 2 * time.Second
 	// multiHostSampleInterval is the mean to which the interval grows where the end of the run does not
 	// depend on the samples.
 	multiHostSampleInterval = 10 * time.Second
@@ -56,6 +62,8 @@ type Sample struct {
 	OpenCalls, InDoubtCalls, OtherWork int64
 	Counters                           Counters
 	Usage                              process.Usage
+	// Connections counts the established TCP connections. It needs Linux.
+	Connections int `json:",omitempty"`
 	// MissingCopies counts the replicas that are not current, of the instances that the process leads.
 	MissingCopies int `json:",omitempty"`
 	// Instances lists those that the process runs.

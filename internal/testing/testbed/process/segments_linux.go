@@ -7,9 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listSentSegments returns the number of segments that each open TCP socket of this process has sent, by its inode.
-func listSentSegments() map[uint64]uint32 {
-	segmentCounts := make(map[uint64]uint32)
+// readSockets returns the number of segments that each open TCP socket of this process has sent, by its inode, and the number of
+// those sockets that are established.
+func readSockets() (segmentCounts map[uint64]uint32, connectionCount int) {
+	segmentCounts = make(map[uint64]uint32)
 	entries, _ := os.ReadDir("/proc/self/fd") // Without /proc, no socket is counted.
 	for _, entry := range entries {
 		descriptor, err := strconv.Atoi(entry.Name())
@@ -19,7 +20,10 @@ func listSentSegments() map[uint64]uint32 {
 		}
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			segmentCounts[status.Ino] = info.Segs_out
+			if info.State == unix.BPF_TCP_ESTABLISHED {
+				connectionCount++
+			}
 		}
 	}
-	return segmentCounts
+	return segmentCounts, connectionCount
 }

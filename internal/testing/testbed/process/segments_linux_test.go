@@ -31,7 +31,9 @@ func TestSegmentCounterKeepsTheCountsOfClosedSockets(t *testing.T) {
 	total := counter.Update()
 	require.GreaterOrEqual(t, total-initialCount, int64(2*roundTripCount))
 	require.LessOrEqual(t, total-initialCount, int64(4*roundTripCount+2), "each segment has at most one ack")
+	require.Equal(t, 2, counter.CountConnections(), "both ends count, and the listener does not")
 	require.NoError(t, client.Close())
 	require.NoError(t, server.Close())
 	require.Equal(t, total, counter.Update())
+	require.Zero(t, counter.CountConnections())
 }

@@ -2,4 +2,4 @@
 
 package process
 
-func listSentSegments() map[uint64]uint32 { return nil }
+func readSockets() (segmentCounts map[uint64]uint32, connectionCount int) { return nil, 0 }

@@ -29,6 +29,8 @@ type Ledger struct {
 	Copies []*CopyRecord `json:",omitempty"`
 	// MissingCopies counts the replicas that were not current at the last progress line.
 	MissingCopies int
+	// Connections is from the last progress line of the load.
+	Connections ConnectionCount
 	// Witnessed holds the calls that the nodes of this host and its predecessors have confirmed, in a run on several hosts.
 	Witnessed witness.Totals `json:",omitempty"`
 	// LastRunAt has, by instance, the time of the latest sample of a node that ran it.
@@ -36,6 +38,9 @@ type Ledger struct {
 	// StoppedAt is when the drain ended. EndedAt is zero until the run is complete.
 	StoppedAt, EndedAt time.Time
 }
+
+// ConnectionCount is the sum of the open TCP connections of NodeCount running nodes.
+type ConnectionCount struct{ Total, NodeCount int }
 
 // ProcessRecord describes one process of a node.
 type ProcessRecord struct {

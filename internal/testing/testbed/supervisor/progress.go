@@ -26,7 +26,7 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 		current := s.getStatus()
 		finishedCount := current.counters[instance.CounterFinished] - previous.counters[instance.CounterFinished]
 		s.printProgress(offset, current, finishedCount/int64(interval/time.Second))
-		s.recordReplicas(offset, current)
+		s.recordStatus(offset, current)
 		s.scanDisks()
 		previous = current
 		if current.inDoubtCalls > 0 && current.haveFaultsEnded {
@@ -48,10 +48,13 @@ func (s *supervisor) waitForDrain(ctx context.Context) error {
 	}
 }
 
-func (s *supervisor) recordReplicas(offset time.Duration, current status) {
+func (s *supervisor) recordStatus(offset time.Duration, current status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ledger.MissingCopies = current.missingCopies
+	if offset <= s.Plan.Duration {
+		s.ledger.Connections = ConnectionCount{current.connectionCount, current.servingCount}
+	}
 	if len(s.Hosts) > 1 || !current.isRebuilding {
 		return
 	}
@@ -92,6 +95,7 @@ type status struct {
 	// startingCount includes the movable instances that no node runs.
 	servingCount, startingCount           int
 	killCount, missingCopies              int
+	connectionCount                       int
 	openCalls, inDoubtCalls               int64
 	counters                              instance.Counters
 	haveFaultsEnded, isIdle, isRebuilding bool
@@ -110,6 +114,7 @@ func (s *supervisor) getStatus() status {
 		switch {
 		case sample.StartedAfter > 0:
 			total.servingCount++
+			total.connectionCount += sample.Connections
 			total.inDoubtCalls += sample.InDoubtCalls
 			total.openCalls += sample.OpenCalls
 		case !member.isAbsent:
