@@ -33,15 +33,25 @@ date and the `CURRENT_TIMESTAMP` of its midnight.
 
 ## Unconverted databases
 
-They keep the wrong equality, so that is a known issue and no limit. A model reviewer looked for a safe default, by analysis only.
+They keep the suffix, so their equality with a value of SQLite is wrong. A statement that makes such a comparison is refused. The question is how to find it.
 
 | Option | Why not |
 |---|---|
 | Refuse each equality with a whole second | It stops every program that looks its own times up, and `ConvertTimes` is not available before format 8 |
 | Refuse it for columns with the default `CURRENT_TIMESTAMP` | It stops programs that always pass that column, and misses `SET updated_at = CURRENT_TIMESTAMP` |
 | Refuse it if the column has the other text of that time | Exact, but the search scans the table unless the column leads an index. Two earlier fixes were undone for that cost |
+| Sample the first and last row of the column | It needs the column of each comparison, through views and aliases, and misses a column with both texts |
+
+The statement itself is the search. It runs once with SQLite's text, and once with that text and a space, which equals nothing and sorts directly after it. Only a value with
+SQLite's text tells the two apart, so different rows, changes or counts of instructions prove the comparison, for any syntax and with the statement's own plan.
+A third text (two spaces) discounts columns that merely return the argument, and a run with the suffix discounts SQL that removes it itself.
+Parameters are tried in up to four groups, since `due_at = ? AND created_at = ?` needs the suffix in one and not in the other.
+
+A write runs in a savepoint. Two traps have tests: its rollback aborts open queries if the transaction has changed the schema, and it leaves `last_insert_rowid()` and `changes()` changed.
+A statement with `random()` is judged by its counts of rows alone. A trial reads the whole result, also if the caller then reads one row.
 
 ## Cost
 
 About 300 lines, of which 230 are the conversion, and none deleted. In an unconverted database, a function that binds a time reads `sqlite_schema` once.
 A connection that has seen the flag reads nothing.
+The refusal adds 200 lines. In an unconverted database, a whole second as an argument raises an indexed lookup from 1.4 to 7.2 µs, and an insert from 1.5 to 12.5 µs (`BenchmarkSuffixedTimeArgument`).

@@ -50,10 +50,10 @@ func TestTimeArgumentComparesWithEveryStoredLayout(t *testing.T) {
 	for rowID := 1; rowID <= 3; rowID++ {
 		scanned := scanValue[time.Time](t, db, "SELECT at FROM log WHERE rowid = ?", rowID)
 		require.Equal(t, midnight, scanned)
-		assert.Equal(t, 3, scanValue[int](t, db, "SELECT max(rowid) FROM log WHERE at = ?", scanned), "it must equal a stored argument")
+		assert.Equal(t, 3, scanValue[int](t, db, "SELECT rowid FROM log WHERE rowid = 3 AND at = ?", scanned), "it must equal a stored argument")
+		require.ErrorContains(t, runStatement(db, "SELECT rowid FROM log WHERE at = ?", scanned), timeMismatchAdvice, "it would miss row 2")
 		for condition, expected := range map[string]int{
 			"at >= ?": 3, "at <= ?": 3, "at < ?": 0, "at > ?": 0, "? <= at": 3, "? >= at": 3, "? > at": 0, "? < at": 0, "at BETWEEN ?1 AND ?1": 3,
-			"at < ?1 OR at = ?1 AND rowid < 9": 3,
 		} {
 			assert.Equal(t, expected, scanValue[int](t, db, "SELECT count(*) FROM log WHERE "+condition, scanned), "row %d: %s", rowID, condition)
 		}

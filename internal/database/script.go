@@ -49,7 +49,7 @@ type script struct {
 	// argumentIndexes has the argumentIndex of each parameter name.
 	argumentIndexes map[string]int
 
-	isCached, isInUse, wasReused bool
+	hasTimeArguments, isCached, isInUse, wasReused bool
 }
 
 // start runs every statement but the last, and returns that one bound and ready to step. The caller
@@ -65,6 +65,11 @@ func (s *script) start(ctx context.Context, args []any, runControl controlFunc) 
 		current, isLast := s.statements[index], s.source.GetTail() == "" && index == len(s.statements)-1
 		if len(args) < s.argumentCount || isLast && len(args) > s.argumentCount {
 			return nil, base.Errorf(base.CodeInvalidArgument, "the query expects %d arguments, got %d", s.argumentCount, len(args))
+		}
+		if s.hasTimeArguments {
+			if err := current.checkSuffixedTimes(ctx, &arguments); err != nil {
+				return nil, err
+			}
 		}
 		if err := current.bindArguments(&arguments); err != nil {
 			return nil, err
@@ -206,9 +211,9 @@ func (c *scriptCache) acquire(query string, args []any) *script {
 		cached.isInUse, cached.wasReused = true, true
 		return cached
 	}
-	created := &script{cache: c, isInUse: true}
+	created := &script{cache: c, isInUse: true, hasTimeArguments: key.timeArguments != ""}
 	var timeTexts map[int]timeText
-	if key.timeArguments != "" {
+	if created.hasTimeArguments {
 		timeTexts = chooseTimeTexts(query, args)
 	}
 	renumbered, placeholders := extractPlaceholders(query, timeTexts)

@@ -38,6 +38,7 @@ var otherTimeConditions = []string{
 	"? = CASE WHEN id > 0 THEN at END", "? BETWEEN at AND CASE WHEN id > 0 THEN until END", "1 AND?=at",
 	"at<>?AND 1", "(at, id) IN ((?, 2), (?, 3))", "(at, id) IN (VALUES (?, 2), (?, 3))", "at = CASE WHEN id > 0 THEN ? END", "at IN ((?), (0))",
 	"(SELECT (? BETWEEN at AND first_value(until) OVER ()))", "(at, id) = (?, 2) OR (at, id) = (?, 3)",
+	"at < ? OR at = ?", `? > log.at OR "AT" = ?`, "at >= ? AND at <> ?",
 }
 
 // createTimeTables stores the same rows in texts, with every layout of each time, and in numbers.
@@ -78,8 +79,6 @@ func TestTimeComparisonSelectsTheSameRowsAsANumber(t *testing.T) {
 	}
 	compareRows(rangeConditions)
 	const deleteNumbers = "; DELETE FROM numbers WHERE id NOT IN (SELECT id FROM texts)"
-	commitStatement(t, db, "DELETE FROM texts WHERE at LIKE '%.___'"+deleteNumbers)
-	compareRows([]string{"at < ? OR at = ?", `? > log.at OR "AT" = ?`, "at >= ? AND at <> ?"})
 	commitStatement(t, db, "DELETE FROM texts WHERE at NOT LIKE '%+00:00'"+deleteNumbers)
 	compareRows(otherTimeConditions)
 }

@@ -101,7 +101,7 @@ func TestConvertTimesChangesOnlyTimes(t *testing.T) {
 func TestConvertTimesDeletesNoRowWithTheOtherTextOfItsTime(t *testing.T) {
 	db := openTestDB(t, Options{})
 	require.NoError(t, runStatement(db, "CREATE TABLE slots (at DATETIME UNIQUE ON CONFLICT REPLACE)"))
-	require.NoError(t, runStatement(db, "INSERT INTO slots VALUES (?1), (datetime(?1))", testMidnight))
+	require.NoError(t, runStatement(db, "INSERT INTO slots VALUES (?), (?)", suffixedMidnight, plainMidnight))
 	require.ErrorContains(t, convertTimes(db, TimeColumns{}), "UNIQUE constraint failed: slots.at")
 	assert.Equal(t, 2, scanValue[int](t, db, "SELECT count(*) FROM slots"))
 }
