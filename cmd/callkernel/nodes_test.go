@@ -26,6 +26,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/membership"
+	"github.com/gulmarfreight/callkernel/internal/placement"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -183,7 +184,12 @@ func TestCommandsFollowInstanceThroughFailover(t *testing.T) {
 	d := startDNSNodes(t)
 	assert.Contains(t, d.waitForOutput("callkernel init", "status"), "no node runs the instance")
 	d.runCLI(0, "init", "payments")
-	d.waitForStatus(0, hasCopies(3))
+	// The node that creates the service hands instances over, during which their peers report them as unreachable.
+	placed := placement.Compute([]string{"payments.0", "payments.1", "payments.2", "payments.3"},
+		[]placement.Node{{Name: "payments-0"}, {Name: "payments-1"}, {Name: "payments-2"}}, 3)
+	d.waitForStatus(0, func(instance adminapi.InstanceStatus) bool {
+		return hasCopies(3)(instance) && instance.Replica.Leader == placed[instance.Instance][0]
+	})
 	id, err := chargeMethod.Submit(t.Context(), d.nodes[0], "key", "block")
 	require.NoError(t, err)
 	d.waitForOutput("has not returned", "calls", "show", id.String())

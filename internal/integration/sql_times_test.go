@@ -15,7 +15,7 @@ var noon = time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)
 
 // hasPlainTimes reports whether a time argument has no suffix.
 func hasPlainTimes(node *kerneltest.Node) bool {
-	return node.QueryInt("SELECT length(?1) = length(datetime(?1))", noon) == 1
+	return node.QueryInt("SELECT instr(?, '+')", noon) == 0
 }
 
 func TestNewDatabaseHasPlainTimes(t *testing.T) {
