@@ -22,6 +22,8 @@ type leadership struct {
 	transferAt time.Duration
 	// The large parts after refusedAfter, up to refusedIndex, belong to changes that this leader has given up.
 	refusedAfter, refusedIndex uint64
+	// archivedIndex is the argument of the latest Cursor.ReleaseEntries.
+	archivedIndex uint64
 }
 
 // follower is a leader's view of another member.
@@ -181,6 +183,9 @@ func (l *leadership) getTrimIndex() uint64 {
 	index := l.writtenIndex // The followers alone can commit entries that a crash removes from the leader's log.
 	if !l.HasData {
 		index = l.commitIndex
+	}
+	if l.node.options.IsArchived {
+		index = min(index, max(l.archivedIndex, l.log.base.Index))
 	}
 	for _, f := range l.followers {
 		needed := f.retainedIndex

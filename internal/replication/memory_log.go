@@ -21,6 +21,8 @@ type memoryLog struct {
 	baseOffset int
 	// incompleteStart is the first committed part of a large change whose last part is not committed, or zero.
 	incompleteStart position
+	// commitTimes has an element for each change from base on that was committed with Options.IsArchived.
+	commitTimes []commitTime
 }
 
 func (l *memoryLog) getLast() position {
@@ -140,6 +142,7 @@ func (l *memoryLog) trim(index uint64) {
 	l.base, l.baseOffset = l.getPosition(index), l.getOffset(index)
 	clear(l.entries[:count])
 	l.entries, l.endOffsets = l.entries[count:], l.endOffsets[count:]
+	l.commitTimes = l.commitTimes[l.searchCommitTimes(index):]
 }
 
 // raftStorage presents a group to Raft.

@@ -27,6 +27,8 @@ type Options struct {
 	// group, may have changed. It must not block or call the Node.
 	Notify func()
 	Limits base.ReplicationLimits
+	// IsArchived records the time of each commit, and keeps its entries until a Cursor has released them.
+	IsArchived bool
 }
 
 // Version is a state of a database: the index of the latest entry that it reflects, and its checksum.

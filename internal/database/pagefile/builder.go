@@ -1,0 +1,133 @@
+package pagefile
+
+import (
+	"sync"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Builder makes a database from the pages of a snapshot and the changes that follow its position. It verifies each page as it
+// writes it and keeps the checksum of the whole file, so the result needs no scan.
+type Builder struct {
+	file    summedFile
+	replica *ReplicaFile
+	// mutex guards file.checksum and invalidPages among the calls of WritePages.
+	mutex        sync.Mutex
+	invalidPages InvalidPages
+}
+
+// summedFile keeps checksum equal to the XOR of the stored checksums of its pages. It accepts only whole pages.
+type summedFile struct {
+	base.File
+	pageBytes int
+	checksum  uint64
+}
+
+// NewBuilder requires an empty file. It fails with CodeCorrupt unless firstPage begins a database.
+func NewBuilder(file base.File, firstPage []byte) (*Builder, error) {
+	if len(firstPage) < HeaderBytes || !(*Header)(firstPage).IsDatabase() {
+		return nil, base.Errorf(base.CodeCorrupt, "the first page is not that of a database")
+	}
+	pageBytes := (*Header)(firstPage).GetPageBytes()
+	b := &Builder{file: summedFile{File: file, pageBytes: pageBytes}, invalidPages: InvalidPages{}}
+	b.replica = NewReplicaFile(&b.file, pageBytes, Label{})
+	return b, nil
+}
+
+// WritePages writes a part of the snapshot. Calls can overlap, must cover each page once, and precede Apply.
+func (b *Builder) WritePages(pages []byte, offset int64) error {
+	pageBytes := b.file.pageBytes
+	if len(pages)%pageBytes != 0 || offset%int64(pageBytes) != 0 {
+		return base.Errorf(base.CodeCorrupt, "%d bytes at offset %d are not whole pages of %d bytes", len(pages), offset, pageBytes)
+	}
+	var checksum uint64
+	var invalidNumbers []uint32
+	for start := 0; start < len(pages); start += pageBytes {
+		if number, page := uint32((offset+int64(start))/int64(pageBytes))+1, pages[start:][:pageBytes]; offset+int64(start) != lockByteOffset {
+			if checksum ^= getStoredChecksum(number, page); !isPageValid(number, page) {
+				invalidNumbers = append(invalidNumbers, number) // A checkpoint had not written it yet, so a change replaces it.
+			}
+		}
+	}
+	b.mutex.Lock()
+	b.file.checksum ^= checksum
+	for _, number := range invalidNumbers {
+		b.invalidPages[number] = struct{}{}
+	}
+	b.mutex.Unlock()
+	return writeAt(b.file.File, pages, offset)
+}
+
+// Apply writes a batch that is not empty.
+func (b *Builder) Apply(batch *Batch) error { return b.replica.Apply(batch, b.invalidPages) }
+
+// Finish fails with CodeCorrupt unless the file has the expected checksum. It then makes the file an unreplicated database, and syncs it.
+func (b *Builder) Finish(expected uint64) error {
+	_, pageCount, err := readGeometry(b.file.File)
+	if err == nil {
+		err = b.replica.Apply(&Batch{pageBytes: b.file.pageBytes, pageCount: pageCount}, b.invalidPages) // It cuts surplus pages off.
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(b.invalidPages) > 0 || b.file.checksum != expected:
+		return base.Errorf(base.CodeCorrupt, "the result has checksum %016x and %d invalid pages, but its last commit expects checksum %016x",
+			b.file.checksum, len(b.invalidPages), expected)
+	}
+	return SelectRollbackMode(b.file.File)
+}
+
+// SelectRollbackMode gives a closed database without WAL frames the header of a backup, which is readable in a read-only directory.
+// It syncs the file.
+func SelectRollbackMode(file base.File) error {
+	if err := UpdateHeader(file, func(header *Header) {
+		header.SetLabel(Label{})
+		header.setSealed(false)
+		header[journalModeOffset], header[journalModeOffset+1] = rollbackMode, rollbackMode
+	}); err != nil {
+		return err
+	}
+	if err := StampFirstPage(file); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func (f *summedFile) WriteAt(pages []byte, offset int64) (int, error) {
+	if err := f.toggleChecksums(offset, offset+int64(len(pages))); err != nil {
+		return 0, err
+	}
+	for start := 0; start < len(pages); start += f.pageBytes {
+		f.checksum ^= getStoredChecksum(uint32((offset+int64(start))/int64(f.pageBytes))+1, pages[start:][:f.pageBytes])
+	}
+	return f.File.WriteAt(pages, offset)
+}
+
+func (f *summedFile) Truncate(size int64) error {
+	previousSize, err := f.Size()
+	if err == nil {
+		err = f.toggleChecksums(size, previousSize)
+	}
+	if err != nil {
+		return err
+	}
+	return f.File.Truncate(size)
+}
+
+// toggleChecksums removes the stored pages between two offsets from checksum.
+func (f *summedFile) toggleChecksums(start, end int64) error {
+	pageBytes := int64(f.pageBytes)
+	return visitPages(f.File, f.pageBytes, uint32(start/pageBytes)+1, uint32(end/pageBytes), func(number uint32, page []byte) (bool, error) {
+		f.checksum ^= getStoredChecksum(number, page)
+		return false, nil
+	})
+}
+
+// ReadChecksums returns the database's checksum before and after the commit whose changes, or first slice, data is.
+func ReadChecksums(data []byte) (before, after uint64, _ error) {
+	if len(data) < changesHeaderBytes {
+		return 0, 0, errMalformedChanges
+	}
+	changes, err := parseHeader(data)
+	return changes.Before, changes.After, err
+}

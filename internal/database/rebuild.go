@@ -1,0 +1,104 @@
+package database
+
+import (
+	"errors"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+)
+
+// Rebuilder writes a backup from the content of Replica.OpenSnapshot and the entries after its position. Finish or Abort must follow.
+type Rebuilder struct {
+	*pagefile.Builder
+	options Options
+	files   fileSet
+	file    base.File
+	// checksum is that of the latest complete entry.
+	checksum uint64
+	decoder  pagefile.SliceDecoder
+}
+
+// CreateRebuilder replaces any database at path. checksum is that of the snapshot's position, and firstPages its start, which
+// WritePages must get too.
+func CreateRebuilder(path string, environment base.Environment, checksum uint64, firstPages []byte) (*Rebuilder, error) {
+	files, err := newFileSet(path, environment)
+	if err != nil {
+		return nil, err
+	}
+	r := &Rebuilder{options: Options{Path: path, Environment: environment}, files: files, checksum: checksum}
+	if err = r.removeFiles(""); err == nil {
+		r.file, err = files.CreateFile(files.path)
+	}
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	if r.Builder, err = pagefile.NewBuilder(r.file, firstPages); err != nil {
+		return nil, errors.Join(err, r.Abort())
+	}
+	return r, nil
+}
+
+// ApplyEntries writes the entries that follow those of the previous call. It fails with CodeCorrupt unless each continues the
+// checksum of the one before.
+func (r *Rebuilder) ApplyEntries(entries []Entry) error {
+	for len(entries) > 0 {
+		batch := pagefile.Batch{Checksum: r.checksum}
+		var err error
+		if first := entries[0]; first.Span != pagefile.WholeChanges {
+			entries, err = entries[1:], r.decoder.AddSlice(&batch, first.Changes, first.Span)
+		} else {
+			for ; err == nil && len(entries) > 0 && entries[0].Span == pagefile.WholeChanges; entries = entries[1:] {
+				err = batch.Add(entries[0].Changes)
+			}
+		}
+		if err == nil && !batch.IsEmpty() {
+			err = r.Apply(&batch)
+		}
+		if err != nil {
+			return classifyError(err)
+		}
+		r.checksum = batch.Checksum
+	}
+	return nil
+}
+
+// GetChecksum returns the checksum of the database after the applied entries.
+func (r *Rebuilder) GetChecksum() uint64 { return r.checksum }
+
+// Finish verifies the database, runs edit in a transaction on it, and leaves it as one synced file.
+func (r *Rebuilder) Finish(edit func(Querier) error) error {
+	err := errors.Join(r.Builder.Finish(r.checksum), r.file.Close())
+	if r.file = nil; err != nil {
+		return classifyError(err)
+	}
+	db, err := Open(r.options)
+	if err != nil {
+		return err
+	}
+	if err = db.beginWrite(); err == nil {
+		err = edit(db)
+	}
+	if err == nil {
+		err = db.Commit()
+	}
+	if err := errors.Join(err, db.Close()); err != nil {
+		return err
+	}
+	if err := r.files.useFile("", pagefile.SelectRollbackMode); err != nil { // No connection holds a lock on the file.
+		return classifyError(err)
+	}
+	return classifyError(r.removeFiles())
+}
+
+// Abort removes the database. It can follow a Finish that has failed.
+func (r *Rebuilder) Abort() (err error) {
+	if r.file != nil {
+		err = r.file.Close()
+	}
+	return classifyError(errors.Join(err, r.removeFiles("")))
+}
+
+// removeFiles removes the files beside the database, and those with furtherSuffixes.
+func (r *Rebuilder) removeFiles(furtherSuffixes ...string) error {
+	return r.files.removeFiles(append([]string{walSuffix, walLinkSuffix, indexSuffix, checksumSuffix, lockSuffix}, furtherSuffixes...)...)
+}
