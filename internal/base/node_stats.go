@@ -14,11 +14,29 @@ type NodeStats struct {
 	Failovers uint64 `json:"failovers"`
 	// LatestFailovers has at most MaxLatestFailovers of those, oldest first.
 	LatestFailovers []Failover `json:"latest_failovers,omitempty"`
+	// Health is zero for a node without replicas.
+	Health HealthStats `json:"health,omitzero"`
 	// Problem says why the node lacks instances that it should have, or is empty.
 	Problem  string         `json:"problem,omitempty"`
 	Replicas []ReplicaStats `json:"replicas"`
 	// Membership is zero for a single copy that has never been replicated.
 	Membership MembershipStats `json:"membership,omitzero"`
+}
+
+// HealthStats is the score that decides whether a node should lead.
+type HealthStats struct {
+	// Score estimates the time that the node adds to a commit. It is the sum of the next four fields.
+	Score         time.Duration `json:"score"`
+	SyncTime      time.Duration `json:"sync_time"`
+	RoundTrip     time.Duration `json:"round_trip"`
+	CPUQueueing   time.Duration `json:"cpu_queueing"`
+	Interruptions time.Duration `json:"interruptions"`
+	// ReferenceScore is the score that a majority of the other replicas reaches, or 0 while the node is idle or knows too few of them.
+	ReferenceScore time.Duration `json:"reference_score"`
+	// IsSlow says that Score has been much higher than that for several seconds.
+	IsSlow bool `json:"is_slow"`
+	// AvoidedFor is the time for which the node will at least stay the last choice for its instances.
+	AvoidedFor time.Duration `json:"avoided_for"`
 }
 
 // MembershipStats is a node's copy of the record of its service.
