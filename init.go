@@ -11,7 +11,8 @@ import (
 // InitOptions configures [Node.InitService].
 type InitOptions struct {
 	// Replace is the id of a service whose disks are all lost. The service gets a new id and empty instances, which are fenced
-	// until a recovery. It is refused while a node has a replica under that id.
+	// until a recovery. It is refused while a node has a replica under that id. A service that has been created anew without
+	// its lock keeps its id and databases, which are fenced too.
 	Replace string
 	// Lock is the service's present lock, if the node's directory may lack it. The service is then not created again.
 	Lock []byte

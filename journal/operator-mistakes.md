@@ -17,6 +17,7 @@ the advice of each refusal. Each scenario ran once or twice, on loopback with li
 | `backup` of a stopped single copy, by a symbolic link or from inside `PATH.replicas` | It found no log, and recommended `--allow-stale`, which omits the log's commits | It resolves the path |
 | `Development` on the disk of b445def9, and then off | The only advice was an empty disk | It names the way through backups, which kept all rows |
 | `recover` of a retired single copy | It replaced its successor without `--force` | [It refuses](bugs/recover-retires-successor.md) |
+| `init` without any lock after the loss of all disks, and then `init --replace` | The empty instances ran without a fence | [It fences them](replace-fences-every-instance.md) |
 | A lock that replaces the id reaches the wrong service | Correcting the file did not end the outage | `docs/init.md` has the way back |
 
 ## Tried without lost rows or a wrong answer
@@ -31,8 +32,6 @@ the advice of each refusal. Each scenario ran once or twice, on loopback with li
 
 ## Left as it is
 
-- If `init` has created a service anew while every copy of its lock was out of reach, `init --replace OLD_ID` adopts that empty service without a fence.
-  Only its peers then notice the loss. See [the bug file](bugs/replace-adopts-recreated-service.md).
 - If only the log of a crashed single copy is rolled back, `backup` and a start both drop the later commits of the WAL. The instance is then fenced by its peer.
 
 Not tried: nodes from DNS, a new mount or device number (the file identity omits the device), and `force` after `VACUUM`, which was not needed.

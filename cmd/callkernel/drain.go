@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 type drainFlags struct {
@@ -115,6 +116,10 @@ func (f *drainFlags) recordRemovals(s *session, replies []adminapi.Reply[adminap
 		if target.Directory == nil {
 			s.printNotice("Repeat the command with --directory to write the lock without %s.", target.Name)
 			continue
+		}
+		hasLock := target.Directory.GetLock(target.Service) != nil
+		if hasLock && reply.Result.Lock == "" && target.Directory.GetScheduleOwner(target.Service) != target.Name { // It runs b445def9.
+			return base.NewEarlyRemovalError(target.Name)
 		}
 		if err := s.removeFromLock(target, reply.Result.Lock); err != nil {
 			return err

@@ -55,7 +55,7 @@ The command is safe to repeat. For a service that exists, it reports the id, add
 It never creates a service of which it has a lock, or which a running node of any service knows by another id.
 
 After the loss of all disks and backups, --replace OLD_ID creates empty instances under a new id. Each is fenced until
-"callkernel recover".`,
+"callkernel recover". If an init without the lock has already created the service anew, it keeps that id and fences its instances.`,
 		Example: `  callkernel init --all --directory directory.yaml --ca certs/ca.crt --cert certs/operators/alice.crt
   callkernel init trucks --print > trucks.lock`,
 		ValidArgsFunction: c.completeServiceName,
@@ -187,6 +187,9 @@ func (f *initFlags) printResults(s *session, results []initResult) error {
 				p.printLine("%s Distribute %s with the directory.", result.describeService(), result.LockFile)
 			} else {
 				p.printLine("%s", result.describeService())
+			}
+			if result.isLockChanged && f.replacedID != "" {
+				p.printLine(`Then run "callkernel recover" for each instance that "callkernel status" shows as fenced, with --force if it has run under this id.`)
 			}
 		}
 	})

@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -75,6 +78,29 @@ func TestDrainIsFinalForOperatorWithMissingOrEarlierLock(t *testing.T) {
 
 	d.flags = flags
 	assert.Contains(t, d.runCLI(exitUsage, "drain", "payments-3", "--undo").stderr, "complete and final")
+}
+
+func TestDrainRemovesNoInstanceOfReleasedNodeFromLock(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"draining": true, "drained": true}`)
+	}))
+	defer server.Close()
+	directoryFile := filepath.Join(t.TempDir(), "directory.yaml")
+	require.NoError(t, os.WriteFile(directoryFile, fmt.Appendf(nil, `instances:
+- {name: payments-1, service: payments, address: '127.0.0.1:0', shards: 0-1023}
+- {name: payments-2, service: payments, address: '127.0.0.1:0', admin_address: %q}
+`, server.Listener.Addr()), 0o600))
+	lock := &directory.Lock{
+		Service: "payments", ScheduleOwner: "payments-1", ID: 0xab,
+		Instances: []directory.LockedInstance{{Name: "payments-1", Shards: "0-1023"}, {Name: "payments-2"}},
+	}
+	require.NoError(t, directory.SaveLock(directoryFile, lock))
+	output := captureCommand(t, "drain", "payments-2", "--insecure", "--directory", directoryFile)
+	assert.Contains(t, output.stderr, "drained but not removed")
+	stored, err := directory.LoadLock(directoryFile, "payments")
+	require.NoError(t, err)
+	assert.Equal(t, lock, stored)
 }
 
 func TestInitRefusesDirectoryThatContradictsLock(t *testing.T) {

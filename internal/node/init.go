@@ -37,6 +37,8 @@ type initCall struct {
 	conflict error
 	// mayCreateInstances is set once checkInstancesAreNew has succeeded.
 	mayCreateInstances bool
+	// savedID is the latest id that every node has reported as saved.
+	savedID directory.ServiceID
 }
 
 // InitService creates the instances of the directory that have never existed, and returns the service's lock. In development mode,
@@ -101,18 +103,54 @@ func (n *Node) advanceInit(call *initCall) (*directory.Lock, error) {
 			return nil, err
 		}
 	}
-	isCreated := hasID && n.isFormed() && len(request.Instances) == 0 && n.record.savedDigest == n.record.digest
+	var result *directory.Lock
 	switch {
 	case !request.IsApproved:
 	case lock != nil && (!hasID || lock.InstanceCount > 0):
-		return lock.WithReplaced(replacedIDs...), nil
+		result = lock
 	case lock != nil && len(request.Instances) == 0:
-		return lock.WithInstances(names...).WithReplaced(replacedIDs...), nil
-	case isCreated:
-		return n.options.GetDirectory().NewLock(n.options.Self.Service, n.getDiskID()).WithReplaced(replacedIDs...), nil
+		result = lock.WithInstances(names...)
+	case hasID && n.isFormed() && len(request.Instances) == 0 && n.record.savedDigest == n.record.digest:
+		result = n.options.GetDirectory().NewLock(n.options.Self.Service, n.getDiskID())
+	case lock == nil && !n.isIDSavedEverywhere(call):
+		request.Instances = nil
+	}
+	if result != nil {
+		if result = n.fenceUnreplacedService(result, call.options.ReplacedID); result != nil {
+			return result.WithReplaced(replacedIDs...), nil
+		}
 	}
 	n.publishRequest(call, request)
 	return nil, nil //nolint:nilnil // The call continues.
+}
+
+// isIDSavedEverywhere reports whether every node has saved the id of a new service. A node that crashes with a replica but without
+// that id would take the id of any lock, also of the one that is being replaced.
+func (n *Node) isIDSavedEverywhere(call *initCall) bool {
+	if n.isUnanimous() {
+		call.savedID = n.getDiskID()
+	}
+	return call.savedID != 0 && call.savedID == n.getDiskID()
+}
+
+// fenceUnreplacedService returns lock with a higher generation for each instance if replacedID, which may be 0, is about to be replaced
+// by a service that was created as a new one. Its databases lack the rows of replacedID, and nothing else would fence them. It returns nil
+// while another node may know a higher generation.
+func (n *Node) fenceUnreplacedService(lock *directory.Lock, replacedID directory.ServiceID) *directory.Lock {
+	switch {
+	case replacedID == 0 || slices.Contains(lock.Replaces, replacedID) || n.record.IsRestored:
+		return lock
+	case !n.members.hasHeardAllNodes() || n.record.Deployment != 0 && !n.isUnanimous():
+		return nil
+	}
+	fenced := *lock
+	fenced.Generations = map[string]uint16{}
+	for _, name := range n.options.GetDirectory().WithLocks(directory.Locks{lock.Service: {Lock: lock}}).ListServiceNames(lock.Service) {
+		if lock.HasInstance(name) {
+			fenced.Generations[name] = max(lock.Generations[name], n.record.Generations[name], n.record.Retirements[name].Generation) + 1
+		}
+	}
+	return &fenced
 }
 
 func (n *Node) publishRequest(call *initCall, request initRequest) {

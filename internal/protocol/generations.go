@@ -53,7 +53,7 @@ func (m *Machine) isSuperseded(instance string, incarnation base.Incarnation, pr
 
 func (m *Machine) fenceIfSuperseded() {
 	if m.isSuperseded(m.self.Name, m.meta.Incarnation, m.meta.Predecessors) && !m.meta.HasLostCommits() {
-		m.applyFence(fmt.Sprintf("a recovery or retirement has given the instance generation %d, and this database has %d",
+		m.applyFence(fmt.Sprintf(`a recovery, a retirement or "init --replace" has given the instance generation %d, and this database has %d`,
 			m.getMinGeneration(m.self.Name), GetGeneration(m.meta.Incarnation)))
 	}
 }

@@ -157,7 +157,7 @@ func (m *Machine) checkNoSuccessor() error {
 	newRefusal := func(evidence string) error {
 		return base.Errorf(base.CodeInvalidArgument, "%w %s, and its recovery would retire the later database of instance %s. Start the nodes "+
 			"of that one, and give each node of this one an empty disk. Recover with --force (RecoverOptions.Force) only if the later one is lost, "+
-			"was never created, or is to be given up", base.ErrDatabaseReplaced, evidence, m.self.Name)
+			`was never created (as after "init --replace"), or is to be given up`, base.ErrDatabaseReplaced, evidence, m.self.Name)
 	}
 	for _, scan := range listByKey(m.recovery.scans) {
 		if hello := scan.hello; hello != nil && hello.SeenIncarnation != 0 && slices.Contains(hello.Retired, m.meta.Incarnation) {

@@ -66,7 +66,10 @@ func (m *Machine) RemoveInstance() (*directory.Lock, error) {
 	if err := m.CheckDrained(); err != nil || lock == nil || lock.ID == directory.DevelopmentID || lock.ScheduleOwner == m.self.Name {
 		return nil, err
 	}
-	if !m.meta.IsRemoved && m.hasFormat(record.Format8) {
+	if !m.hasFormat(record.Format8) { // An earlier format cannot store the removal, so CancelDrain could follow the lock.
+		return nil, base.NewEarlyRemovalError(m.self.Name)
+	}
+	if !m.meta.IsRemoved {
 		m.editMeta().IsRemoved = true
 		m.forceCommit()
 	}

@@ -1,9 +1,8 @@
-# `init --replace` adopts an empty service without a fence (open)
+# `init --replace` adopted an empty service without a fence (fixed)
 
 - **Found by:** a model tester who made operator mistakes.
-- **Symptom:** All disks are lost, and `init` creates the service anew while no copy of its lock is reachable. `init --replace OLD_ID` then
-  reports that the service exists, and its empty instances run without `recover`.
-- **Cause:** Only the drawing of an id sets `Record.IsRestored`. For nodes that have an id, `advanceInit` only adds `OLD_ID` to the lock.
-- **Not attempted:** A refusal unless the record has `IsRestored`. The same path admits a new service that already has commits to peers that know
-  the old id, and a refusal would leave that one no command to continue with.
-- **Test:** `testdata/bugs/shards/replace-adopts-recreated-service`.
+- **Symptom:** All disks were lost, and `init` created the service anew while no copy of its lock was reachable. `init --replace OLD_ID` then
+  reported that the service exists, and its empty instances ran without `recover`.
+- **Cause:** Only the drawing of an id set `Record.IsRestored`. For nodes that had an id, `advanceInit` only added `OLD_ID` to the lock.
+- **Fix:** [`--replace` fences every instance](../replace-fences-every-instance.md), in this case by raising its generation in the lock.
+- **Tests:** `TestReplacementFencesRecreatedService*`, and `testdata/bugs/shards/replace-adopts-recreated-service`.
