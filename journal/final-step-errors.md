@@ -62,6 +62,7 @@ No stored field is new, so both releases can run an instance in turn.
 - An erased error keeps the sequence numbers of its first save and of its erasure. If a `Do` or child lies between them, the run is suspended before the retry.
   The prototype refused the re-drive of such a failed run, which left only `--force`. The same suspension serves both, and `DeclareAddedStep` ends it.
 - A saved error that is not permanent is replayed as it was. The prototype made it `Permanent`, which would have failed a refund that had collected errors.
+  A run that returns it would be retried for ever with the text of a past outage, so it is suspended with the way forward.
 - A fallback outside steps after an erased error left no record. Neither release can know of it. Suspending at every erased error was rejected: each ordinary retry leaves one,
   so each such run, and each re-drive of an old failure, would wait for a deploy with a declaration. b445def9 itself repeats that step after its backoff, so the suspension would rarely prevent a charge.
 

@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -108,6 +110,24 @@ func TestErrorOfEarlierReleaseIsReplayedWithoutBecomingPermanent(t *testing.T) {
 	err := NewHistory([]record.Step{{StepKey: record.GetErrorKey(card), Value: value}}, 2, 2, nil).BeginOperation(card)
 	require.EqualError(t, err, "outage")
 	require.False(t, base.IsPermanent(err))
+}
+
+func TestReturnedErrorOfEarlierReleaseSuspendsRunUntilItsStepIsReplaced(t *testing.T) {
+	card, renamed := record.StepKey{Kind: record.ValueStep, Name: "card"}, record.StepKey{Kind: record.ValueStep, Name: "card-again"}
+	value := []byte(`{"count":1,"work_count":0,"error":{"causes":[{"type":"*errors.errorString","message":"outage"}]}}`)
+	steps := []record.Step{{StepKey: record.GetErrorKey(card), Value: value, Epoch: 1, Build: 1, Sequence: 1}}
+	history := NewHistory(steps, 2, 2, nil)
+	stepErr := history.BeginOperation(card)
+	require.NoError(t, history.CheckFailure(errors.New("another outage")))
+	err := history.CheckFailure(fmt.Errorf("charge: %w", stepErr))
+	require.True(t, base.IsMismatch(err))
+	require.ErrorContains(t, err, `Run.DeclareRemovedStep("card"); or cancel the call: charge: outage`)
+
+	history = NewHistory(steps, 3, 3, nil)
+	history.DeclareRemoved("card")
+	require.NoError(t, history.BeginOperation(renamed))
+	require.NoError(t, history.CheckNewEffect(renamed, nil))
+	require.NoError(t, history.CheckFinished(func(*SavedStep) bool { return true }))
 }
 
 func TestPendingSignalOfEarlierReleaseSuspendsRedrive(t *testing.T) {

@@ -5,6 +5,7 @@ import glob, signal
 from cluster import IS_CONTROL, run_case, wait_until
 
 OLD_RELEASE, NEW_RELEASE = 1, 2
+FINAL_ERROR = "that an earlier release has saved"
 # The outcome and the effects of each shape after the outage. A failed run is re-driven first.
 EXPECTED = {
     "plain-returned": ("done", ["card"]),
@@ -76,13 +77,10 @@ def execute_case(cluster):
         if cluster.get_status(call_id)["state"] == "failed":
             call_id = cluster.redrive_call(call_id)
         actual[booking] = (get_outcome(cluster, call_id), list_effects(booking))
-        # If b445def9 stops between saving an error and erasing it, the error is final. The run then repeats it after the outage.
-        if not actual[booking][0]:
-            error = cluster.get_status(call_id)["error"]
-            print(call_id, error)
-            if "503" in error and booking.split("-", 1)[1] in ("plain-returned", "plain-wrapped", "plain-alert"):
-                expected[booking] = (actual[booking][0], [effect for effect in expected[booking][1] if effect != "card"])
-    if not actual["old-plain-alert"][0]:
+        # If b445def9 stops between saving an error and erasing it, the error is final. A run that returns it is suspended.
+        if FINAL_ERROR in cluster.get_status(call_id)["error"] and booking.split("-", 1)[1] in ("plain-returned", "plain-wrapped", "plain-alert"):
+            expected[booking] = ("suspended", [effect for effect in expected[booking][1] if effect != "card"])
+    if FINAL_ERROR in cluster.get_status(call_ids["old-plain-alert"])["error"]:
         return expected, actual
 
     # The reason of the suspension names this declaration.
