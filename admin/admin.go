@@ -38,6 +38,9 @@ type Options struct {
 	// AllowAnonymous lets everyone who can connect read payloads and change state. Use it for local
 	// development, or behind the service's own authentication.
 	AllowAnonymous bool
+	// DataOperators, unless nil, lists the names of the only operator certificates that may run "callkernel sql", "backup" and
+	// "repair", which read and change the service's own tables. An empty list admits nobody. Default: every operator.
+	DataOperators []string
 	// AllowedHosts lists the host names under which a server without TLS answers anonymous requests
 	// and /metrics, besides IP addresses, "localhost" and the host of the instance's AdminAddress.
 	AllowedHosts []string
@@ -77,8 +80,8 @@ func buildHandler(p *process, options Options, credentials *certs.Credentials) (
 
 	mux := http.NewServeMux()
 	mux.Handle("/", adminapi.Server{
-		GetDeployment: p.getDeployment, Node: p, IdentifyOperator: access.identifyOperator, Logger: p.logger,
-		MaxPayloadBytes: cmp.Or(p.maxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes),
+		GetDeployment: p.getDeployment, Node: p, IdentifyOperator: access.identifyOperator, IdentifyDataOperator: access.identifyDataOperator,
+		Logger: p.logger, MaxPayloadBytes: cmp.Or(p.maxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes),
 	}.NewHandler())
 	mux.Handle("GET /healthz", serveCheck(p.checkHealth))
 	mux.Handle("GET /servez", serveCheck(p.checkServing))

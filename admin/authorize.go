@@ -54,6 +54,14 @@ func (a *authorizer) identifyOperator(request *http.Request) (string, error) {
 	}
 }
 
+func (a *authorizer) identifyDataOperator(request *http.Request) (string, error) {
+	name, err := a.identifyOperator(request)
+	if err == nil && a.options.DataOperators != nil && !slices.Contains(a.options.DataOperators, name) {
+		return "", base.Errorf(base.CodePermissionDenied, "operator %s is not in admin.Options.DataOperators", name)
+	}
+	return name, err
+}
+
 // checkHost prevents DNS rebinding, in which another site's name resolves to this server and its
 // pages become same-origin. Under TLS the browser rejects the certificate instead.
 func (a *authorizer) checkHost(request *http.Request) error {

@@ -18,6 +18,7 @@ const drainWait = 500 * time.Millisecond
 type controller struct {
 	kernel    *callkernel.Kernel
 	inspector adminapi.Inspector
+	limits    *dataLimits
 }
 
 func (c controller) CancelCalls(ctx context.Context, request adminapi.CancelRequest) ([]adminapi.CancelResult, error) {

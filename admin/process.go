@@ -32,6 +32,7 @@ type process struct {
 	logger                       *slog.Logger
 	done                         <-chan struct{}
 	maxPayloadBytes              int
+	dataLimits                   *dataLimits
 
 	// inspectors maps each *callkernel.Kernel that was listed to its *inspector.Inspector, until it stops.
 	inspectors sync.Map
@@ -42,6 +43,7 @@ func newNodeProcess(node *callkernel.Node) *process {
 	return &process{
 		node: node, name: config.Name, service: node.GetStats().Service, listenAddress: config.ListenAddress, directory: config.Directory,
 		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: node.Done(), maxPayloadBytes: config.MaxPayloadBytes,
+		dataLimits: newDataLimits(),
 	}
 }
 
@@ -50,6 +52,7 @@ func newKernelProcess(k *callkernel.Kernel) *process {
 	return &process{
 		kernel: k, name: config.Instance, service: k.Instance().Service, listenAddress: config.ListenAddress, directory: config.Directory,
 		tls: config.TLS, logger: cmp.Or(config.Logger, slog.Default()), done: k.Done(), maxPayloadBytes: config.MaxPayloadBytes,
+		dataLimits: newDataLimits(),
 	}
 }
 
@@ -93,7 +96,7 @@ func (p *process) getDeployment() adminapi.Deployment {
 	for _, k := range p.listKernels() {
 		reader := p.getInspector(k)
 		deployment.Instances = append(deployment.Instances,
-			adminapi.Target{Name: k.Instance().Name, Service: p.service, Inspector: reader, Controller: controller{k, reader}})
+			adminapi.Target{Name: k.Instance().Name, Service: p.service, Inspector: reader, Controller: controller{k, reader, p.dataLimits}})
 	}
 	return deployment
 }

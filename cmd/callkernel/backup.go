@@ -22,15 +22,23 @@ const staleReplicaTimeout = 10 * time.Second
 func newBackupCommand(c *cli) *cobra.Command {
 	var allowsStale bool
 	command := &cobra.Command{
-		Use:   "backup --database FILE DESTINATION",
-		Short: "Write a consistent copy of an instance's database",
-		Long: `Write a consistent copy of an instance's database to a new file, from a running node or a stopped single copy.
-The copy is marked as one, so however it is restored, it runs nothing until "callkernel recover" or, if the
+		Use:   "backup {--service NAME DIRECTORY | --database FILE DESTINATION}",
+		Short: "Write a consistent copy of each instance of a service, or of one database file",
+		Long: `Write a consistent copy of each selected instance to DIRECTORY/INSTANCE.db, through the admin API. The directory
+has a file INCOMPLETE until every instance is saved; repeat the command to continue such a backup.
+With --database, copy that file of a running node or a stopped single copy to the new file DESTINATION.
+A copy is marked as one, so however it is restored, it runs nothing until "callkernel recover" or, if the
 instance had been shut down, until every peer has confirmed that it lost no commit.`,
-		Example: "  callkernel backup --database payments-1.db /backups/payments-1.db",
+		Example: "  callkernel backup -s payments /backups/payments-2027-01-10\n  callkernel backup --database payments-1.db /backups/payments-1.db",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			return c.backUpDatabase(command.Context(), args[0], allowsStale)
+			switch {
+			case c.databasePath != "":
+				return c.backUpDatabase(command.Context(), args[0], allowsStale)
+			case allowsStale:
+				return newExitError(exitUsage, "--allow-stale needs --database")
+			}
+			return c.runQuery(backUpService)(command, args)
 		},
 	}
 	command.Flags().BoolVar(&allowsStale, "allow-stale", false, "copy a replica although it does not receive the instance's commits")
@@ -76,9 +84,6 @@ func (c *cli) newStaleReplicaError(cause string) error {
 }
 
 func (c *cli) backUpDatabase(ctx context.Context, destination string, allowsStale bool) error {
-	if c.databasePath == "" {
-		return newExitError(exitUsage, "no database file: pass --database")
-	}
 	isCurrent, err := c.replayLog(ctx)
 	if err != nil && !allowsStale {
 		return err

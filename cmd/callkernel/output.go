@@ -8,7 +8,6 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode"
-	"unicode/utf16"
 )
 
 // printResult prints value with --json, and otherwise calls printText.
@@ -78,9 +77,7 @@ func writeJSON(output io.Writer, value any) error {
 			escaped.WriteRune(character)
 			continue
 		}
-		for _, unit := range utf16.AppendRune(nil, character) {
-			fmt.Fprintf(&escaped, `\u%04x`, unit)
-		}
+		escaped.Write(appendJSONEscape(nil, character))
 	}
 	_, err = fmt.Fprintln(output, escaped.String())
 	return err

@@ -146,15 +146,12 @@ func sendRequest[Result any](ctx context.Context, c *Client, route string, body 
 }
 
 func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body, result any) (hasMoved bool, _ error) {
-	if c.options.Address == "" {
-		return false, base.Errorf(CodeUnreachable, "the directory has no admin_address for the instance")
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
 	request, err := c.buildRequest(ctx, instance, route, body)
 	if err != nil {
-		return false, base.Errorf(base.CodeInvalidArgument, "admin address %q: %w", c.options.Address, err)
+		return false, err
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
@@ -166,12 +163,19 @@ func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body,
 		reader = io.LimitReader(reader, maxResponseBytes)
 	}
 	content, err := io.ReadAll(reader)
-	var failure errorResponse
 	switch {
 	case err != nil:
 		return false, base.Errorf(CodeUnreachable, "read the response: %w", err)
 	case response.StatusCode == http.StatusOK && json.Unmarshal(content, result) == nil:
 		return false, nil
+	}
+	return c.decodeFailure(request, response, content)
+}
+
+// decodeFailure takes a response that is not the expected result.
+func (c *Client) decodeFailure(request *http.Request, response *http.Response, content []byte) (hasMoved bool, _ error) {
+	var failure errorResponse
+	switch {
 	case json.Unmarshal(content, &failure) == nil && failure.Error != nil:
 		return failure.Error.Code == base.CodeMoved || failure.Error.Code == CodeUnreachable, failure.Error
 	case response.StatusCode == http.StatusNotFound:
@@ -182,6 +186,9 @@ func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body,
 }
 
 func (c *Client) buildRequest(ctx context.Context, instance, route string, body any) (request *http.Request, err error) {
+	if c.options.Address == "" {
+		return nil, base.Errorf(CodeUnreachable, "the directory has no admin_address for the instance")
+	}
 	var content []byte
 	if body != nil {
 		if content, err = json.Marshal(body); err != nil {
@@ -194,7 +201,7 @@ func (c *Client) buildRequest(ctx context.Context, instance, route string, body 
 		location.Scheme = "http"
 	}
 	if request, err = http.NewRequestWithContext(ctx, method, location.String(), bytes.NewReader(content)); err != nil {
-		return nil, err
+		return nil, base.Errorf(base.CodeInvalidArgument, "admin address %q: %w", c.options.Address, err)
 	}
 	request.Header.Set("Content-Type", jsonMediaType)
 	if c.options.Token != "" {

@@ -72,6 +72,8 @@ type Server struct {
 	Node NodeController
 	// IdentifyOperator returns the operator's name, or the error that refuses the request.
 	IdentifyOperator func(*http.Request) (string, error)
+	// IdentifyDataOperator is IdentifyOperator for the routes of DataController, which are not served if it is nil.
+	IdentifyDataOperator func(*http.Request) (string, error)
 	// Logger records who changed what.
 	Logger *slog.Logger
 	// MaxPayloadBytes bounds the response of a ResolveRequest. Default: base.PayloadBytesCeiling.
@@ -91,6 +93,9 @@ func (s Server) NewHandler() http.Handler {
 		mux.Handle(initRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.InitService))))
 		mux.Handle(confirmRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.ConfirmInstance))))
 		mux.Handle(successorRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.CreateSuccessor))))
+	}
+	if s.IdentifyDataOperator != nil {
+		s.addDataRoutes(mux)
 	}
 	board := &dashboard{server: s, monitor: Monitor{MaxWait: statusWait}}
 	for route, serve := range map[string]endpoint{
@@ -159,13 +164,17 @@ func (s Server) requireOperator(serve endpoint) http.HandlerFunc {
 		} else {
 			writer.Header().Set("Connection", "close") // A client can present a renewed certificate only in a new handshake.
 		}
-		writer.Header().Set("Content-Type", jsonMediaType)
-		if coded := convertError(err); coded != nil {
-			writer.WriteHeader(cmp.Or(statusCodes[coded.Code], http.StatusInternalServerError))
-			result = errorResponse{&base.Error{Code: coded.Code, Message: base.ShortenText(coded.Message, maxErrorBytes)}}
-		}
-		_ = json.NewEncoder(writer).Encode(result) // It fails only if the client has disconnected.
+		writeResponse(writer, result, err)
 	}
+}
+
+func writeResponse(writer http.ResponseWriter, result any, err error) {
+	writer.Header().Set("Content-Type", jsonMediaType)
+	if coded := convertError(err); coded != nil {
+		writer.WriteHeader(cmp.Or(statusCodes[coded.Code], http.StatusInternalServerError))
+		result = errorResponse{&base.Error{Code: coded.Code, Message: base.ShortenText(coded.Message, maxErrorBytes)}}
+	}
+	_ = json.NewEncoder(writer).Encode(result) // It fails only if the client has disconnected.
 }
 
 func (s Server) serveStatus(request *http.Request, _ string) (any, error) {

@@ -28,6 +28,8 @@ type Inspector interface {
 
 // Controller changes one running instance.
 type Controller interface {
+	DataController
+
 	CancelCalls(ctx context.Context, request CancelRequest) ([]CancelResult, error)
 	HoldRuns(ctx context.Context, request HoldRequest) (base.HoldReport, error)
 	ReleaseHolds(ctx context.Context, request ReleaseRequest) (ReleaseResult, error)

@@ -1,19 +1,71 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
 )
+
+// PartialBackupPattern matches the directories in which backups are written before they get their names. A killed process leaves one.
+const PartialBackupPattern = ".callkernel-backup-*"
 
 // Backup writes one snapshot to the new file destination and syncs it. A partial copy never has
 // that name. Each of edits can write to the copy before it gets the name.
 func (r *Reader) Backup(ctx context.Context, destination string, edits ...func(Querier) error) error {
+	return r.files.createBackup(ctx, destination, edits, func(partial fileSet) error { return r.copyDatabase(ctx, partial) })
+}
+
+// ExportPages writes the pages of one snapshot to output, for ImportBackup. It needs no disk space.
+func (r *Reader) ExportPages(ctx context.Context, output io.Writer) (states pagefile.ChecksumPair, _ error) {
+	err := r.runInSnapshot(ctx, func(source *connection) error {
+		expected, err := r.checkSnapshot(ctx, source)
+		if err != nil {
+			return err
+		}
+		states = expected.States
+		return source.kernelScripts.query(ctx, "SELECT data FROM sqlite_dbpage", func(row Row) error {
+			_, err := output.Write(row.BorrowBytes(0))
+			return err
+		}, nil)
+	})
+	if sqlite.GetClass(err) != sqlite.ClassOther {
+		return 0, classifyError(err)
+	}
+	return states, err
+}
+
+// ImportBackup is Reader.Backup for a database on another machine. receive passes on the output and the result of ExportPages, and
+// its error is returned unchanged.
+func ImportBackup(
+	ctx context.Context, destination string, receive func(io.Writer) (pagefile.ChecksumPair, error), edits ...func(Querier) error,
+) error {
+	files, err := newFileSet(destination, base.Environment{})
+	if err != nil {
+		return err
+	}
+	var receiveErr error
+	err = files.createBackup(ctx, destination, edits, func(partial fileSet) error {
+		return partial.useFile("", func(file base.File) error {
+			var expected pagefile.ExpectedCopy
+			if expected.States, receiveErr = receive(io.NewOffsetWriter(file, 0)); receiveErr != nil {
+				return receiveErr
+			}
+			return expected.CheckFile(file)
+		})
+	})
+	return cmp.Or(receiveErr, err)
+}
+
+// createBackup calls writePages to fill an empty file.
+func (f fileSet) createBackup(ctx context.Context, destination string, edits []func(Querier) error, writePages func(partial fileSet) error) error {
 	if err := ValidatePath(destination); err != nil {
 		return err
 	}
@@ -23,7 +75,7 @@ func (r *Reader) Backup(ctx context.Context, destination string, edits ...func(Q
 			return base.Errorf(base.CodeInvalidArgument, "backup destination %q: %w", path, fs.ErrExist)
 		}
 	}
-	switch err := r.writeBackup(ctx, destination, edits); {
+	switch err := f.writeBackup(ctx, destination, edits, writePages); {
 	case err == nil || errors.Is(err, ctx.Err()):
 		return err
 	case errors.Is(err, fs.ErrNotExist):
@@ -33,21 +85,21 @@ func (r *Reader) Backup(ctx context.Context, destination string, edits ...func(Q
 	}
 }
 
-func (r *Reader) writeBackup(ctx context.Context, destination string, edits []func(Querier) error) error {
+func (f fileSet) writeBackup(ctx context.Context, destination string, edits []func(Querier) error, writePages func(partial fileSet) error) error {
 	directory := filepath.Dir(destination)
-	temporaryDirectory, err := os.MkdirTemp(directory, ".callkernel-backup-")
+	temporaryDirectory, err := os.MkdirTemp(directory, PartialBackupPattern)
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(temporaryDirectory)
-	partial := r.files.withPath(filepath.Join(temporaryDirectory, "partial"))
+	partial := f.withPath(filepath.Join(temporaryDirectory, "partial"))
 	if partial.path, err = resolvePath(partial.path); err != nil {
 		return err
 	}
 	if err := partial.createFile(); err != nil {
 		return err
 	}
-	if err := r.copyDatabase(ctx, partial); err != nil {
+	if err := writePages(partial); err != nil {
 		return err
 	}
 	if err := partial.runWithoutLayer(func(target *connection) error { return finishCopy(ctx, target, edits) }); err != nil {
@@ -61,7 +113,7 @@ func (r *Reader) writeBackup(ctx context.Context, destination string, edits []fu
 	if err := errors.Join(claimed.Close(), os.Rename(partial.path, destination)); err != nil {
 		return err
 	}
-	return r.files.SyncDirectory(directory)
+	return f.SyncDirectory(directory)
 }
 
 // copyDatabase does not sync, so that the snapshot blocks checkpoints as briefly as possible.

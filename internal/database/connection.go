@@ -23,6 +23,8 @@ type connection struct {
 	idleAdapter *adapter
 	// hasPlainTimes says that plainTimesTable is committed, and mayRollBackPlainTimes that the writer has created it since its last commit.
 	hasPlainTimes, mayRollBackPlainTimes bool
+	// hasRestoredSchema says that a repair has attached its copy in the current transaction.
+	hasRestoredSchema bool
 }
 
 func openConnection(options sqlite.Options) (*connection, error) {

@@ -40,6 +40,7 @@ type guard struct {
 	conn        *connection
 	isReadOnly  bool
 	isMigration bool
+	isRepair    bool
 	// droppedTable is set while a DROP TABLE is compiled.
 	droppedTable string
 	// definesTable is set while a CREATE TABLE or ALTER TABLE is compiled.
@@ -81,6 +82,9 @@ func (g *guard) checkStatement(prepared *sqlite.Statement, text string) error {
 }
 
 func (g *guard) authorize(action sqlite.Action) error {
+	if action.Schema == RestoredSchema && !g.isRepair { // The copy stays attached for the rest of the repair's batch.
+		return base.Errorf(base.CodeStatementDenied, "table %q does not exist, except in the copy that a repair has attached", action.First)
+	}
 	switch action.Code {
 	case sqlite3.SQLITE_TRANSACTION, sqlite3.SQLITE_SAVEPOINT:
 		// SQLite compiles a statement that does nothing, and its script runs the control on a savepoint or denies it.

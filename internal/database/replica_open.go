@@ -44,6 +44,7 @@ func OpenReplica(options ReplicaOptions) (*Replica, error) {
 
 func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replica, error) {
 	r := &Replica{files: files, lock: lock, invalidPages: pagefile.InvalidPages{}}
+	_ = files.removeFiles(RepairCopySuffix) // A crash can leave it, and the next repair replaces it.
 	// mergeWAL syncs this name before the file loses its clean mark.
 	currentLock := files.withPath(files.path + currentLockSuffix)
 	wasClosed := currentLock.requireFile() != nil

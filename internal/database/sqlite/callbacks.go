@@ -15,6 +15,8 @@ type Action struct {
 	First, Second string
 	// HasSecond distinguishes an empty Second from an absent one.
 	HasSecond bool
+	// Schema is "main", "temp" or the name of an attached database, if the action concerns one.
+	Schema string
 }
 
 // Authorizer judges each action while a statement is compiled, which recurs after a schema change.
@@ -37,12 +39,12 @@ func (c *Conn) installCallbacks() {
 	sqlite3.Xsqlite3_wal_hook(c.tls, c.handle, getFunctionAddress(reportCommit), address)
 }
 
-func authorizeAction(_ *libc.TLS, address uintptr, code int32, first, second, _, _ uintptr) int32 {
+func authorizeAction(_ *libc.TLS, address uintptr, code int32, first, second, schema, _ uintptr) int32 {
 	conn := getPointer[Conn](address)
 	if conn.authorizer == nil {
 		return sqlite3.SQLITE_OK
 	}
-	action := Action{Code: code, First: libc.GoString(first), Second: libc.GoString(second), HasSecond: second != 0}
+	action := Action{Code: code, First: libc.GoString(first), Second: libc.GoString(second), HasSecond: second != 0, Schema: libc.GoString(schema)}
 	switch err := conn.authorizer(action); {
 	case err == nil:
 		return sqlite3.SQLITE_OK

@@ -96,7 +96,8 @@ func (c *Conn) openHandle() error {
 	}
 	output := c.tls.Alloc(wordBytes)
 	defer c.tls.Free(wordBytes)
-	flags := int32(c.options.Access) | sqlite3.SQLITE_OPEN_NOMUTEX | sqlite3.SQLITE_OPEN_EXRESCODE | sqlite3.SQLITE_OPEN_PRIVATECACHE
+	flags := int32(c.options.Access) | sqlite3.SQLITE_OPEN_NOMUTEX | sqlite3.SQLITE_OPEN_EXRESCODE | sqlite3.SQLITE_OPEN_PRIVATECACHE |
+		sqlite3.SQLITE_OPEN_URI // Only a URI can make an attached file read-only.
 	code := sqlite3.Xsqlite3_open_v2(c.tls, path, output, flags, getPointer[privateVFS](c.vfs).FzName)
 	c.handle = *getPointer[uintptr](output)
 	if err := c.checkResult(code); err != nil {
