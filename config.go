@@ -38,6 +38,8 @@ type Config struct {
 	// as soon as all nodes of the service run this release, which for a single node is its first start. Fixes that need a new stored
 	// field wait until no node has the setting. It has no effect once the formats have risen.
 	KeepOldFormats bool
+	// Archive copies every commit to a directory or a bucket. Default: none.
+	Archive *ArchiveConfig
 
 	// Logger receives warnings and errors. Default: slog.Default().
 	Logger *slog.Logger
@@ -138,6 +140,9 @@ func (c *Config) buildCommonOptions(ctx context.Context) (options node.Options, 
 		KeepsOldFormats: c.KeepOldFormats,
 	}
 	options.Limits, err = c.buildLimits(options.Environment)
+	if err == nil {
+		options.Archive, err = c.Archive.buildOptions()
+	}
 	if err == nil && c.TLS != nil && options.Environment.Network == nil {
 		options.Credentials, err = certs.LoadCredentials(c.TLS.CAFile, c.TLS.CertFile, c.TLS.KeyFile)
 	}
@@ -157,6 +162,7 @@ func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) 
 		overrideLimit(&limits.RejectionTimeout, c.RejectionTimeout, "RejectionTimeout"),
 		overrideLimit(&limits.ShutdownGracePeriod, c.ShutdownGracePeriod, "ShutdownGracePeriod"),
 		overrideLimit(&limits.CacheBytes, c.CacheBytes, "CacheBytes"),
+		c.Archive.overrideLimits(&limits.Archive),
 	)
 	if environment.AdjustLimits != nil {
 		environment.AdjustLimits(&limits)

@@ -53,6 +53,7 @@ type NodeConfig struct {
 	Insecure                bool
 	Development             bool
 	KeepOldFormats          bool
+	Archive                 *ArchiveConfig
 	Logger                  *slog.Logger
 	Interceptor             Interceptor
 	Retention               time.Duration
@@ -75,6 +76,7 @@ func (c NodeConfig) getKernelConfig() Config {
 		FailureRetention: c.FailureRetention, FailureRetentionBytes: c.FailureRetentionBytes,
 		MaxPayloadBytes: c.MaxPayloadBytes, MaxBacklogCalls: c.MaxBacklogCalls, RejectionTimeout: c.RejectionTimeout,
 		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes, Development: c.Development, KeepOldFormats: c.KeepOldFormats,
+		Archive: c.Archive,
 	}
 }
 

@@ -21,6 +21,8 @@ type NodeStats struct {
 	Replicas []ReplicaStats `json:"replicas"`
 	// Membership is zero for a single copy that has never been replicated.
 	Membership MembershipStats `json:"membership,omitzero"`
+	// Archive is nil unless the node writes to an archive.
+	Archive *NodeArchiveStats `json:"archive,omitempty"`
 }
 
 // HealthStats is the score that decides whether a node should lead.
@@ -100,6 +102,8 @@ type ReplicaStats struct {
 	// Problem says why the instance waits or this node cannot run it, or is empty.
 	Problem string        `json:"problem,omitempty"`
 	Members []MemberStats `json:"members,omitempty"`
+	// Archive is nil unless the instance runs on this node, and that writes to an archive.
+	Archive *ArchiveStats `json:"archive,omitempty"`
 }
 
 // MemberStats describes one replica, as its leader sees it.

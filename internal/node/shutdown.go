@@ -158,6 +158,9 @@ func (n *Node) releaseResources() error {
 	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { // The context cannot end.
 		return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask
 	})
+	if n.archiver != nil {
+		n.archiver.Close()
+	}
 	n.unsubscribe()
 	err := errors.Join(n.members.network.Close(), n.Forwarder.CloseNetworks())
 	if n.replicas != nil {

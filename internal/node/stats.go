@@ -17,6 +17,9 @@ func (n *Node) GetStats() base.NodeStats {
 	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount}
 	stats.Problem = cmp.Or(n.explainRefusedNodes(), n.explainMembership(), n.explainUnusedFiles(), n.explainBrokenLinks())
 	stats.Membership = n.getMembershipStats()
+	if n.archiver != nil {
+		stats.Archive = new(n.archiver.GetStats())
+	}
 	if n.replicas == nil {
 		own := n.getInstance(stats.Node)
 		stats.Replicas = []base.ReplicaStats{{
@@ -36,6 +39,7 @@ func (n *Node) GetStats() base.NodeStats {
 			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex,
 			HasRestoredFile: n.hasRestoredFile(status.Instance) || n.hasLatestRewrittenFile(status.Instance),
 		}
+		replica.Archive = known.getArchiveStats()
 		replica.PreviousLeader, replica.IsFailover = known.predecessor.node, known.predecessor.isServing
 		for _, member := range status.Members {
 			replica.Members = append(replica.Members, base.MemberStats{

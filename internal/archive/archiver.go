@@ -1,0 +1,158 @@
+package archive
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+const (
+	// These bound a node's concurrent uploads, and with that their memory.
+	segmentSlotCount = 16
+	baseSlotCount    = 2
+	// markIntervalCount is the number of Limits.Interval between two writes of a node's marks.
+	markIntervalCount = 2
+	// flushTimeout bounds the last upload of an instance that has stopped, and the wait of Close.
+	flushTimeout = 3 * time.Second
+)
+
+// Options configures an Archiver.
+type Options struct {
+	Store Store
+	Keys  Keys
+	// Node and Service name the writer.
+	Node, Service string
+	// ListInstances returns the names of the service's instances.
+	ListInstances func() []string
+	Scheduler     base.Scheduler
+	Random        rand.Source
+	Logger        *slog.Logger
+	Limits        base.ArchiveLimits
+}
+
+// Archiver writes the archive of the instances that run on one node. Its methods are safe for concurrent use, and only Close waits.
+type Archiver struct {
+	options                 Options
+	client                  *client
+	segmentSlots, baseSlots semaphore
+	lifetime                context.Context
+	endLifetime             context.CancelFunc
+	// signal wakes the task that writes the marks, which notifies ended after its last write.
+	signal, ended base.Signal
+
+	// mutex guards the remaining fields, and those that Shipper names. It is never held during I/O.
+	mutex  sync.Mutex
+	random *rand.Rand
+	// servicePrefix is that of the latest Shipper.
+	servicePrefix string
+	instances     map[string]*instanceState
+	shipperCount  int
+	// hasNewMarks says that the stored marks are outdated.
+	hasNewMarks, isClosing bool
+	// nextPartAt is the monotonic time from which Limits.BaseBytesPerSecond allows another read.
+	nextPartAt time.Duration
+	totals     base.NodeArchiveStats
+}
+
+// instanceState outlasts the Shippers of an instance.
+type instanceState struct {
+	// mark is zero until the instance has been restorable.
+	mark        mark
+	maxLag      time.Duration
+	gapCount    uint64
+	latestGapAt base.WallTime
+}
+
+// NewArchiver sends no request before the first StartShipper. Close must follow.
+func NewArchiver(options Options) *Archiver {
+	scheduler := options.Scheduler
+	a := &Archiver{
+		options: options, client: &client{store: options.Store, keys: options.Keys, scheduler: scheduler},
+		segmentSlots: semaphore{scheduler: scheduler, freeCount: segmentSlotCount}, baseSlots: semaphore{scheduler: scheduler, freeCount: baseSlotCount},
+		signal: scheduler.NewSignal(), ended: scheduler.NewSignal(), random: rand.New(options.Random), instances: map[string]*instanceState{},
+	}
+	a.lifetime, a.endLifetime = context.WithCancel(context.Background())
+	scheduler.Go(a.runMarkWriter)
+	return a
+}
+
+// Close waits up to flushTimeout for the last uploads of the Shippers, which must have been stopped.
+func (a *Archiver) Close() {
+	a.update(func() { a.isClosing = true })
+	a.signal.Notify()
+	_ = base.WaitWithTimeout(context.Background(), a.options.Scheduler, a.ended, flushTimeout) // The context cannot end.
+	a.endLifetime()
+}
+
+// GetStats returns the totals of all instances.
+func (a *Archiver) GetStats() base.NodeArchiveStats {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.totals
+}
+
+func (a *Archiver) update(change func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	change()
+}
+
+func (a *Archiver) getTime() time.Duration { return a.options.Scheduler.Now().Monotonic }
+
+// countWrite takes the results of putObject, and returns its error.
+func (a *Archiver) countWrite(byteCount int, err error) error {
+	if err == nil {
+		a.update(func() { a.totals.BytesWritten += uint64(byteCount) })
+	}
+	return err
+}
+
+func (a *Archiver) runMarkWriter() {
+	defer a.ended.Notify()
+	for isLast := false; !isLast && a.lifetime.Err() == nil; {
+		_ = base.WaitWithTimeout(a.lifetime, a.options.Scheduler, a.signal, markIntervalCount*a.options.Limits.Interval) // The loop checks the context.
+		a.update(func() { isLast = a.isClosing && a.shipperCount == 0 })
+		a.writeMarks()
+	}
+}
+
+// writeMarks does not report its failure, since no state depends on a mark. Shippers meet the same faults of the store.
+func (a *Archiver) writeMarks() {
+	var content nodeMarks
+	var name string
+	a.update(func() {
+		if !a.hasNewMarks {
+			return
+		}
+		a.hasNewMarks, name = false, a.servicePrefix+marksDirectory+a.options.Node
+		for _, instance := range slices.Sorted(maps.Keys(a.instances)) {
+			if latest := a.instances[instance].mark; latest.time != 0 {
+				content.marks = append(content.marks, latest)
+			}
+		}
+	})
+	if name == "" {
+		return
+	}
+	content.writtenAt, content.instances = a.options.Scheduler.Now().Wall, a.options.ListInstances()
+	if _, err := a.client.putContent(a.lifetime, name, &content); err != nil {
+		a.update(func() { a.hasNewMarks, a.totals.Errors = true, a.totals.Errors+1 })
+	}
+}
+
+// waitForPart returns once Limits.BaseBytesPerSecond allows a further read, and charges byteCount for that.
+func (a *Archiver) waitForPart(ctx context.Context, byteCount int64) error {
+	var delay time.Duration
+	a.update(func() {
+		now := a.getTime()
+		delay = max(0, a.nextPartAt-now)
+		a.nextPartAt = now + delay + time.Duration(byteCount)*time.Second/time.Duration(a.options.Limits.BaseBytesPerSecond)
+	})
+	return sleep(ctx, a.options.Scheduler, delay)
+}

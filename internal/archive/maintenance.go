@@ -1,0 +1,156 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// maxMaintenanceInterval is the period of runMaintenance, unless a quarter of Limits.Retention is less.
+const maxMaintenanceInterval = 10 * time.Minute
+
+var errOtherWriter = errors.New("another deployment with the same lock writes to the archive; give it another archive, or ArchiveConfig.ReadOnly")
+
+// maintenanceResult has the bases that were stored while the Shipper's chain had knownBase.
+type maintenanceResult struct {
+	knownBase *baseName
+	bases     []baseName
+}
+
+func (s *Shipper) getMaintenanceInterval() time.Duration {
+	return min(maxMaintenanceInterval, s.archiver.options.Limits.Retention/4)
+}
+
+// superviseMaintenance acts on the result of the latest runMaintenance, and starts the next one when it is due. That also happens while
+// writes fail, since the retention may free a full store.
+func (s *Shipper) superviseMaintenance() {
+	a := s.archiver
+	var result *maintenanceResult
+	var isDue bool
+	a.update(func() {
+		result, s.maintenance = s.maintenance, nil
+		isDue = !s.isMaintaining && a.getTime() >= s.maintenanceAt
+		s.isMaintaining = s.isMaintaining || isDue
+	})
+	if result != nil && s.chain != nil && s.chain.base != nil && s.chain.base == result.knownBase {
+		s.checkBases(result.bases)
+	}
+	if !isDue {
+		return
+	}
+	var knownBase *baseName
+	if s.maintenanceAt = a.getTime() + s.getMaintenanceInterval(); s.chain != nil {
+		knownBase = s.chain.base
+	}
+	a.options.Scheduler.Go(func() {
+		s.reportResult(maintaining, s.runMaintenance(s.running, knownBase))
+		a.update(func() { s.isMaintaining = false })
+	})
+}
+
+// checkBases drops a chain that a restore would no longer find.
+func (s *Shipper) checkBases(bases []baseName) {
+	switch {
+	case !slices.ContainsFunc(bases, s.chain.hasBase):
+		s.logger.Warn("the archive has lost the base copy of the instance, so another follows")
+		s.hasLostEntries = true
+	case bases[len(bases)-1].history == s.chain.history:
+		return
+	}
+	s.dropChain()
+}
+
+func (s *Shipper) runMaintenance(ctx context.Context, knownBase *baseName) error {
+	bases, err := s.client.listBases(ctx)
+	if err != nil {
+		return err
+	}
+	s.archiver.update(func() { s.maintenance = &maintenanceResult{knownBase, bases} })
+	if knownBase != nil && len(bases) > 0 && bases[len(bases)-1].history.compare(knownBase.history) > 0 {
+		return errOtherWriter
+	}
+	cutoff, err := s.pruneMarks(ctx)
+	if err != nil {
+		return err
+	}
+	return s.client.pruneHistories(ctx, bases, cutoff, s.archiver.options.Scheduler.Now().Wall)
+}
+
+// pruneMarks deletes the marks of the nodes that have left, and returns the time from which the retention keeps every state. The store's
+// own clock bounds that, so a node whose clock is far ahead shortens the retention by at most a half.
+func (s *Shipper) pruneMarks(ctx context.Context) (cutoff base.WallTime, _ error) {
+	options := &s.archiver.options
+	var objects []Object
+	var latest base.WallTime
+	for object, err := range s.client.listObjects(ctx, formatServicePrefix(options.Service, s.source.ServiceID)+marksDirectory, "") {
+		if err != nil {
+			return 0, err
+		}
+		objects, latest = append(objects, object), max(latest, base.NewWallTime(object.ModifiedAt))
+	}
+	retention := options.Limits.Retention
+	cutoff = min(options.Scheduler.Now().Wall, latest.Add(retention/2)).Add(-retention)
+	for _, object := range objects {
+		if base.NewWallTime(object.ModifiedAt) < cutoff {
+			if err := s.client.deleteObject(ctx, object.Name); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return cutoff, nil
+}
+
+// pruneHistories keeps the latest of bases that precedes cutoff, and everything after it.
+func (c instanceClient) pruneHistories(ctx context.Context, bases []baseName, cutoff, now base.WallTime) error {
+	// A base with a wrong time neither expires the bases before it, nor keeps those after it.
+	keptIndex := -1
+	for index, listed := range bases {
+		if listed.time <= cutoff {
+			keptIndex = index
+		} else if listed.time <= now {
+			break
+		}
+	}
+	if keptIndex < 0 {
+		return nil
+	}
+	for _, expired := range bases[:keptIndex] {
+		if err := c.deleteObject(ctx, c.formatManifestName(expired)); err != nil {
+			return err
+		}
+	}
+	first := bases[keptIndex]
+	for _, kept := range bases[keptIndex:] {
+		if kept.history == first.history {
+			first.start = min(first.start, kept.start)
+		}
+	}
+	// The earlier histories precede the log of this one, which precedes its pages.
+	if err := c.deleteDataBefore(ctx, c.prefix, first); err != nil {
+		return err
+	}
+	return c.deleteDataBefore(ctx, c.formatPagesPrefix(first.history), first)
+}
+
+// deleteDataBefore deletes the segments and parts below prefix, up to the first that first or a later base can need.
+func (c instanceClient) deleteDataBefore(ctx context.Context, prefix string, first baseName) error {
+	for object, err := range c.listObjects(ctx, prefix, "") {
+		if err != nil {
+			return err
+		}
+		h, index, isValid := c.parseDataName(object.Name)
+		if !isValid {
+			continue
+		}
+		if order := h.compare(first.history); order > 0 || order == 0 && index >= first.start {
+			return nil
+		}
+		if err := c.deleteObject(ctx, object.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,345 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+	"github.com/gulmarfreight/callkernel/internal/replication"
+)
+
+const (
+	// firstPollInterval is the first delay of the wait for an instance to become active. It doubles up to Limits.Interval.
+	firstPollInterval = 10 * time.Millisecond
+	// segmentOverheadBytes is what the request for a segment costs a restore, in bytes of a base.
+	segmentOverheadBytes = 16 << 10
+	// maxChainsPerPass bounds the chains that one pass begins: one after a gap, and one in another history.
+	maxChainsPerPass = 3
+)
+
+// errDiverged says that the commits of the instance do not continue those of the chain, as after the rollback of a single copy.
+var errDiverged = errors.New("the instance does not continue the history in the archive")
+
+// Source is an instance that the node has begun to run.
+type Source struct {
+	Instance string
+	// ServiceID is the id in the service's lock.
+	ServiceID string
+	Cursor    *replication.Cursor
+	// IsActive reports whether the instance trusts its database. Nothing is archived before, so a fenced copy never becomes the latest history.
+	IsActive func() bool
+	// ReadGeneration returns the generation of the active instance.
+	ReadGeneration func(context.Context) (uint16, error)
+}
+
+// Shipper archives one instance while this node runs it. One task owns its fields, except where noted, and starts further ones for a base
+// and for the retention. It keeps no commit itself: after a failure it reads the replica's log again.
+type Shipper struct {
+	archiver *Archiver
+	source   Source
+	client   instanceClient
+	logger   *slog.Logger
+	signal   base.Signal
+	// running ends with Stop, and lifetime flushTimeout later.
+	running, lifetime       context.Context
+	endRunning, endLifetime context.CancelFunc
+	generation              uint16
+
+	// chain is nil until the Shipper has found or begun one.
+	chain *chain
+	// minOrdinal excludes the histories from which the instance has diverged.
+	minOrdinal uint64
+	// hasLostEntries says that the log cannot continue the stored chain.
+	hasLostEntries bool
+	// maintenanceAt is the monotonic time of the next runMaintenance.
+	maintenanceAt time.Duration
+
+	// Archiver.mutex guards the remaining fields.
+	state *instanceState
+	// archivedIndex is chain.last, or 0.
+	archivedIndex uint64
+	// behindSince is the monotonic time of a commit that the archive lacks, and baselessSince that from which it lacks a base. Each may be 0.
+	behindSince, baselessSince time.Duration
+	hasBase                    bool
+	problems                   [activityCount]error
+	// maintenance is the result of runMaintenance until the Shipper's task has taken it.
+	maintenance   *maintenanceResult
+	isMaintaining bool
+}
+
+// chain is the Shipper's view of the chain that it extends.
+type chain struct {
+	segmentName
+	chainState
+	// isStored is false until the first segment of a new chain is written, and followsGap says that this leaves a gap.
+	isStored, followsGap bool
+	// base is the latest of the chain, or nil.
+	base *baseName
+	// pending is the base that is being written, or nil.
+	pending *pendingBase
+}
+
+// activity is a kind of a Shipper's work, whose failures are reported separately.
+type activity int
+
+const (
+	writingLog activity = iota
+	writingBase
+	maintaining
+	activityCount
+)
+
+// StartShipper archives source from when it is active until Shipper.Stop.
+func (a *Archiver) StartShipper(source Source) *Shipper {
+	servicePrefix := formatServicePrefix(a.options.Service, source.ServiceID)
+	s := &Shipper{
+		archiver: a, source: source, client: a.client.selectInstance(servicePrefix, source.Instance),
+		logger: a.options.Logger.With("instance", source.Instance), signal: a.options.Scheduler.NewSignal(),
+	}
+	s.lifetime, s.endLifetime = context.WithCancel(a.lifetime)
+	s.running, s.endRunning = context.WithCancel(s.lifetime)
+	a.update(func() {
+		s.state = cmp.Or(a.instances[source.Instance], new(instanceState))
+		a.instances[source.Instance], a.servicePrefix = s.state, servicePrefix
+		a.shipperCount++
+	})
+	a.options.Scheduler.Go(func() {
+		if s.waitUntilActive() {
+			s.shipUntilStopped()
+		}
+		s.endLifetime()
+		a.update(func() {
+			if a.shipperCount--; a.shipperCount == 0 && a.isClosing {
+				a.signal.Notify()
+			}
+		})
+	})
+	return s
+}
+
+// Stop makes the Shipper upload the remaining commits once, in the background.
+func (s *Shipper) Stop() {
+	s.endRunning()
+	s.archiver.options.Scheduler.AfterFunc(flushTimeout, s.endLifetime)
+}
+
+// GetStats does not wait for the store.
+func (s *Shipper) GetStats() (stats base.ArchiveStats) {
+	var archivedIndex uint64
+	var oldestTime time.Duration
+	s.archiver.update(func() {
+		archivedIndex, oldestTime = s.archivedIndex, base.PickEarliest(s.behindSince, s.baselessSince)
+		stats = base.ArchiveStats{MaxLag: s.state.maxLag, HasBase: s.hasBase, Gaps: s.state.gapCount, LatestGapAt: s.state.latestGapAt.Time()}
+		if problem := cmp.Or(s.problems[:]...); problem != nil {
+			stats.Problem = problem.Error()
+		}
+	})
+	committedAt, _ := s.source.Cursor.GetCommitTime(archivedIndex + 1)
+	if oldestTime = base.PickEarliest(oldestTime, committedAt.Monotonic); oldestTime != 0 {
+		stats.Lag = s.archiver.getTime() - oldestTime
+	}
+	return stats
+}
+
+// waitUntilActive returns false if the instance stops first.
+func (s *Shipper) waitUntilActive() bool {
+	options := &s.archiver.options
+	for delay := firstPollInterval; ; delay = min(2*delay, options.Limits.Interval) {
+		var err error
+		if s.source.IsActive() {
+			if s.generation, err = s.source.ReadGeneration(s.running); err == nil {
+				return true
+			}
+		}
+		if sleep(s.running, options.Scheduler, delay) != nil {
+			return false
+		}
+	}
+}
+
+func (s *Shipper) shipUntilStopped() {
+	a := s.archiver
+	s.maintenanceAt = a.getTime() + s.getMaintenanceInterval()/10 // Frequent moves of the instance must not prevent it.
+	for {
+		startedAt, isLast := a.getTime(), s.running.Err() != nil
+		err := s.runPass()
+		if isLast || errors.Is(err, replication.ErrCursorEnded) {
+			return
+		}
+		s.reportResult(writingLog, err)
+		s.superviseMaintenance()
+		_ = base.WaitWithTimeout(s.running, a.options.Scheduler, s.signal, startedAt+a.options.Limits.Interval-a.getTime()) // The loop checks it.
+	}
+}
+
+// runPass archives every change that is committed when it begins.
+func (s *Shipper) runPass() error {
+	now := s.archiver.options.Scheduler.Now()
+	committed, err := s.source.Cursor.GetRange()
+	if err != nil {
+		return err
+	}
+	s.noteOldestCommit()
+	for range maxChainsPerPass {
+		switch err = s.extendChain(committed.ChangeIndex); {
+		case errors.Is(err, errDiverged):
+			s.logger.Warn("the archive begins another history, because the instance does not continue the stored one")
+			s.minOrdinal, s.hasLostEntries = s.chain.history.ordinal+1, false
+		case errors.Is(err, replication.ErrTrimmed) && s.chain != nil:
+			s.hasLostEntries = true
+		case err != nil:
+			return err
+		default:
+			err = s.superviseBase()
+			s.updateMark(now.Wall, committed.IsCurrent)
+			return err
+		}
+		s.dropChain()
+	}
+	return err
+}
+
+// noteOldestCommit keeps the lag growing after the log has been trimmed.
+func (s *Shipper) noteOldestCommit() {
+	var index uint64
+	if s.chain != nil {
+		index = s.chain.last
+	}
+	committedAt, _ := s.source.Cursor.GetCommitTime(index + 1)
+	s.archiver.update(func() { s.behindSince = base.PickEarliest(s.behindSince, committedAt.Monotonic) })
+}
+
+func (s *Shipper) dropChain() {
+	if s.chain.pending != nil {
+		s.chain.pending.cancel()
+	}
+	s.chain = nil
+	s.publishChain()
+}
+
+// publishChain follows each change of the chain's end or base.
+func (s *Shipper) publishChain() {
+	a, c := s.archiver, s.chain
+	if c != nil {
+		s.source.Cursor.ReleaseEntries(c.last)
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if s.hasBase = c != nil && c.base != nil; s.hasBase {
+		s.baselessSince = 0
+	} else {
+		s.baselessSince = cmp.Or(s.baselessSince, s.behindSince, a.getTime())
+	}
+	if c != nil && c.isStored {
+		s.archivedIndex, s.behindSince = c.last, 0
+	}
+}
+
+func (s *Shipper) extendChain(targetIndex uint64) (err error) {
+	if s.chain == nil {
+		if s.chain, err = s.findChain(s.lifetime); err != nil {
+			return err
+		}
+		s.publishChain()
+	}
+	for err == nil && (s.chain.last < targetIndex || !s.chain.isStored) {
+		err = s.archiver.segmentSlots.runWithSlot(s.lifetime, s.writeSegment)
+		if err == nil && s.chain.last < targetIndex {
+			s.noteOldestCommit()
+		}
+	}
+	return err
+}
+
+// writeSegment writes the next changes. The first segment of a chain may have none.
+func (s *Shipper) writeSegment() error {
+	a, c := s.archiver, s.chain
+	changes, last, err := s.source.Cursor.ReadChanges(c.last, a.options.Limits.SegmentBytes)
+	if err != nil {
+		return err
+	}
+	name, content := segmentName{history: c.history, after: c.last, last: last, time: c.time}, segment{chainState: c.chainState}
+	content.generation, content.replayBytes = s.generation, content.replayBytes+segmentOverheadBytes
+	for _, change := range changes {
+		if err := content.addChange(change); err != nil {
+			return err
+		}
+		name.time = change.Time.Wall
+	}
+	if err := a.countWrite(s.client.putContent(s.lifetime, s.client.formatSegmentName(name), &content)); err != nil {
+		return err
+	}
+	if !c.isStored && c.followsGap {
+		s.reportGap()
+	}
+	if c.isStored && len(changes) > 0 { // A chain begins with commits that the archive has never been behind with, or that count as its gap.
+		a.update(func() { s.state.maxLag = max(s.state.maxLag, a.getTime()-changes[0].Time.Monotonic) })
+	}
+	c.segmentName, c.chainState, c.isStored, s.hasLostEntries = name, content.chainState, true, false
+	s.publishChain()
+	return nil
+}
+
+func (s *segment) addChange(change replication.TimedChange) error {
+	if len(change.Changes) == 0 {
+		return nil
+	}
+	if change.Span.IsFirst() {
+		before, after, err := pagefile.ReadChecksums(change.Changes)
+		if err != nil || before != s.checksum {
+			return errDiverged
+		}
+		s.checksum = after
+	}
+	if change.Span.IsLast() {
+		s.completeIndex = change.Index
+	}
+	s.commits, s.replayBytes = append(s.commits, timedEntry{change.Change, change.Time.Wall}), s.replayBytes+int64(len(change.Changes))
+	return nil
+}
+
+func (s *Shipper) reportGap() {
+	a := s.archiver
+	s.logger.Warn("the archive has a gap, because the log no longer has the commits that it lacks; a base copy follows")
+	a.update(func() {
+		s.state.gapCount, s.state.latestGapAt, a.totals.Gaps = s.state.gapCount+1, a.options.Scheduler.Now().Wall, a.totals.Gaps+1
+	})
+}
+
+// updateMark follows a pass that has archived the commits until now. A leader that is not current may lack some.
+func (s *Shipper) updateMark(now base.WallTime, isCurrent bool) {
+	a, c := s.archiver, s.chain
+	if c.base == nil {
+		return
+	}
+	if !isCurrent {
+		now = c.time
+	}
+	a.update(func() {
+		if previous := s.state.mark; isCurrent || previous.history != c.history || previous.index < c.last {
+			s.state.mark, a.hasNewMarks = mark{instance: s.source.Instance, history: c.history, index: c.last, time: now}, true
+		}
+	})
+}
+
+// reportResult logs when kind begins to fail, and when it works again. It is safe for concurrent use.
+func (s *Shipper) reportResult(kind activity, err error) {
+	if s.running.Err() != nil || errors.Is(err, replication.ErrNotCommitted) || errors.Is(err, replication.ErrCursorEnded) {
+		return // The instance leaves this node.
+	}
+	var previous error
+	s.archiver.update(func() {
+		if previous, s.problems[kind] = s.problems[kind], err; err != nil {
+			s.archiver.totals.Errors++
+		}
+	})
+	if err != nil && previous == nil {
+		s.logger.Warn("a request to the archive failed, and is repeated", "error", err)
+	} else if err == nil && previous != nil {
+		s.logger.Info("the archive works again")
+	}
+}

@@ -1,0 +1,233 @@
+package archive_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/archive"
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+func TestEachCommitCanBeRestoredAcrossMoves(t *testing.T) {
+	s := newTestService(t, 3)
+	s.startNodes()
+	s.waitUntilArchived()
+	var times []time.Time
+	for range 3 {
+		for range 4 {
+			times = append(times, s.insertRow(5000))
+		}
+		node, _ := s.waitForRunner()
+		require.NoError(t, node.ShutdownForRestart(s.ctx))
+		s.startNodes()
+	}
+	s.execute(`DELETE FROM rows`)
+	s.waitUntilArchived()
+	for index, at := range times {
+		s.requireRowCount(index+1, at)
+	}
+	s.requireRowCount(0, time.Time{})
+	survey := s.surveyInstance()
+	assert.Empty(t, survey.Problems)
+	assert.Len(t, survey.Periods, 1)
+	assert.Len(t, s.listFiles("bases"), 1, "a successor continues the chain")
+}
+
+func TestShutdownArchivesTheLastCommits(t *testing.T) {
+	s := newTestService(t, 1)
+	s.config.Interval = time.Hour
+	s.startNodes()
+	s.waitUntil("the base is complete", func() bool { return s.getStats().HasBase })
+	s.insertRow(10)
+	assert.Positive(t, s.getStats().Lag)
+	require.NoError(t, s.nodes[0].Shutdown(s.ctx))
+	s.requireRowCount(1, time.Time{})
+}
+
+func TestLargeCommitsAndConcurrentBases(t *testing.T) {
+	s := newTestService(t, 1)
+	s.adjustLimits = func(limits *base.Limits) {
+		limits.Replication.SliceBytes, limits.CheckpointPages = 128<<10, 16
+		limits.Archive.SegmentBytes, limits.Archive.PartBytes, limits.Archive.BaseBytesPerSecond = 100<<10, 64<<10, 8<<20
+		limits.Archive.MinReplayBytes, limits.Archive.MinBaseInterval = 1, 1
+	}
+	s.startNodes()
+	s.waitUntilArchived()
+	var times []time.Time
+	for len(times) < 8 || len(s.listFiles("bases")) < 3 {
+		times = append(times, s.insertRow([]int{100, 70 << 10, 700 << 10}[len(times)%3]))
+		s.execute(`UPDATE rows SET body = randomblob(3000) WHERE id < ?`, s.rowCount-1)
+	}
+	s.waitUntilArchived()
+	for index := 0; index < len(times); index += 1 + len(times)/12 {
+		s.requireRowCount(index+1, times[index])
+	}
+}
+
+func TestFailingStoreDelaysNoCommitAndLeavesNoGap(t *testing.T) {
+	s := newTestService(t, 3)
+	s.startNodes()
+	s.waitUntilArchived()
+	s.store.isFull.Store(true)
+	first := s.insertRow(10)
+	s.waitUntil("the failure is reported", func() bool { return s.getStats().Problem != "" })
+	assert.Contains(t, s.getStats().Problem, errStoreIsFull.Error())
+	minLag := time.Since(first)
+	assert.GreaterOrEqual(t, s.getStats().Lag, minLag)
+	node, _ := s.waitForRunner()
+	require.NoError(t, node.ShutdownForRestart(s.ctx))
+	s.startNodes()
+	s.store.isBlocked.Store(true)
+	second := s.insertRow(10)
+
+	s.store.isFull.Store(false)
+	s.store.isBlocked.Store(false)
+	s.waitUntilArchived()
+	s.requireRowCount(2, second)
+	s.waitUntil("the problem has ended", func() bool { return s.getStats().Problem == "" })
+	assert.Zero(t, s.getStats().Gaps)
+}
+
+func TestLongOutageIsReportedAsGap(t *testing.T) {
+	s := newTestService(t, 1)
+	s.adjustLimits = func(limits *base.Limits) {
+		limits.Replication.RetainedBytes, limits.Replication.RotationBytes, limits.CheckpointPages = 64<<10, 16<<10, 16
+		limits.Replication.HeartbeatInterval = 20 * time.Millisecond
+	}
+	s.startNodes()
+	s.waitUntilArchived()
+	before := s.insertRow(10)
+	s.execute(`PRAGMA user_version = 1`)
+	s.waitUntilArchived()
+	s.store.isFull.Store(true)
+	during := s.insertRow(10)
+	s.waitUntil("the log has dropped the commits", func() bool {
+		s.insertRow(100 << 10)
+		return !s.getStats().HasBase
+	})
+	s.store.isFull.Store(false)
+	s.waitUntilArchived()
+
+	assert.EqualValues(t, 1, s.getStats().Gaps)
+	s.requireRowCount(1, before)
+	s.requireRowCount(s.rowCount, time.Time{})
+	_, err := s.restoreRowCount(archive.Target{At: during})
+	assert.Equal(t, base.CodeExpired, base.GetCode(err))
+	assert.ErrorContains(t, err, "it has a gap from")
+	rowCount, err := s.restoreRowCount(archive.Target{At: during, AllowsEarlier: true})
+	require.NoError(t, err)
+	assert.Equal(t, 1, rowCount)
+	survey := s.surveyInstance()
+	assert.Len(t, survey.Periods, 2)
+	assert.Empty(t, survey.Problems)
+}
+
+func TestRolledBackSingleCopyBeginsAnotherHistory(t *testing.T) {
+	for name, laterRowCount := range map[string]int{"behind the archive": 0, "past the archive": 12} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestService(t, 1)
+			s.startNodes()
+			s.insertRow(10)
+			s.waitUntilArchived()
+			s.stopNodes()
+			data, image := s.configs[0].DataDirectory, filepath.Join(t.TempDir(), "image")
+			require.NoError(t, os.CopyFS(image, os.DirFS(data)))
+			s.startNodes()
+			for range 5 {
+				s.insertRow(10)
+			}
+			replaced := time.Now()
+			s.execute(`PRAGMA user_version = 1`)
+			s.waitUntilArchived()
+			s.stopNodes()
+
+			overwriteFiles(t, data, image)
+			s.rowCount = 1
+			s.configs[0].Archive = nil
+			s.startNodes()
+			for range laterRowCount {
+				s.insertRow(10)
+			}
+			s.stopNodes()
+			s.configs[0].Archive = &s.config
+			s.startNodes()
+			s.insertRow(10)
+			s.waitUntilArchived()
+			s.requireRowCount(s.rowCount, time.Time{})
+			s.requireRowCount(6, replaced)
+		})
+	}
+}
+
+// overwriteFiles gives the files in directory the content of those in image, and keeps their inodes, as the rollback of a volume does.
+func overwriteFiles(t *testing.T, directory, image string) {
+	require.NoError(t, filepath.WalkDir(image, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return os.WriteFile(filepath.Join(directory, path[len(image):]), content, 0o600)
+	}))
+}
+
+func TestRetentionDeletesOnlyEarlierStates(t *testing.T) {
+	s := newTestService(t, 1)
+	s.config.Retention = 400 * time.Millisecond
+	s.startNodes()
+	s.waitUntilArchived()
+	first := s.insertRow(10)
+	firstFiles := []string{s.listFiles("bases")[0], s.listFiles("pages")[0], s.listFiles("log")[0]}
+	foreignFile := filepath.Join(filepath.Dir(firstFiles[2]), "notes.txt")
+	require.NoError(t, os.WriteFile(foreignFile, nil, 0o600))
+	s.waitUntil("the first base, part and segment are deleted", func() bool {
+		s.insertRow(10)
+		for _, path := range firstFiles {
+			if _, err := os.Stat(path); err == nil {
+				return false
+			}
+		}
+		return true
+	})
+	s.stopNodes()
+	stoppedAt := time.Now()
+
+	assert.FileExists(t, foreignFile)
+	survey := s.surveyInstance()
+	assert.Empty(t, survey.Problems)
+	require.Len(t, survey.Periods, 1)
+	assert.GreaterOrEqual(t, stoppedAt.Sub(survey.Periods[0].From), s.config.Retention)
+	s.requireRowCount(s.rowCount, time.Time{})
+	if _, err := s.restoreRowCount(archive.Target{At: first}); survey.Periods[0].From.After(first) {
+		assert.ErrorContains(t, err, "it begins at")
+	}
+}
+
+func TestDeletedArchiveGetsAnotherBase(t *testing.T) {
+	s := newTestService(t, 1)
+	s.config.Retention = 400 * time.Millisecond
+	s.startNodes()
+	s.insertRow(10)
+	s.waitUntilArchived()
+	s.store.isBlocked.Store(true)
+	s.waitUntil("the archive is deleted", func() bool { return os.RemoveAll(filepath.Join(s.directory, "payments")) == nil })
+	s.store.isBlocked.Store(false)
+	s.waitUntil("the row can be restored", func() bool {
+		rowCount, _ := s.restoreRowCount(archive.Target{})
+		return rowCount == 1
+	})
+}
+
+func TestReadOnlyArchiveIsNotWritten(t *testing.T) {
+	s := newTestService(t, 1)
+	s.config.ReadOnly = true
+	s.startNodes()
+	s.insertRow(10)
+	s.stopNodes()
+	assert.Empty(t, s.listFiles("payments"))
+}

@@ -1,0 +1,183 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// Period is a time in which each state of an instance can be restored.
+type Period struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
+	// History is the ordinal of the history. A restore of the service, a forced replica or a successor begins a new one.
+	History uint64 `json:"history"`
+	Bases   int    `json:"bases"`
+}
+
+// Survey describes the archive of one instance.
+type Survey struct {
+	Instance string `json:"instance"`
+	// Periods is in order of the histories and their commits.
+	Periods []Period `json:"periods"`
+	// Objects and Bytes count the segments and the parts of the bases.
+	Objects int64 `json:"objects"`
+	Bytes   int64 `json:"bytes"`
+	// Problems describes each object that is missing or damaged.
+	Problems []string `json:"problems"`
+}
+
+// surveyor makes one Survey.
+type surveyor struct {
+	Survey
+	reader *Reader
+	client instanceClient
+	// verify is nil unless objects are read. It gets the size of each.
+	verify func(byteCount int64)
+	// unverified are listed objects that wait to be read together.
+	unverified []Object
+}
+
+// SurveyInstance lists the archive of instance. Unless noteVerified is nil, it also reads and verifies each object, and passes its size.
+func (r *Reader) SurveyInstance(ctx context.Context, instance string, noteVerified func(byteCount int64)) (Survey, error) {
+	s := &surveyor{reader: r, client: r.client.selectInstance(r.servicePrefix, instance), verify: noteVerified}
+	s.Survey = Survey{Instance: instance, Periods: []Period{}, Problems: []string{}}
+	bases, err := s.client.listBases(ctx)
+	if err != nil {
+		return s.Survey, err
+	}
+	for len(bases) > 0 {
+		count := 1
+		for count < len(bases) && bases[count].history == bases[0].history {
+			count++
+		}
+		if err := s.surveyHistory(ctx, bases[:count]); err != nil {
+			return s.Survey, err
+		}
+		bases = bases[count:]
+	}
+	if err := s.verifyObjects(ctx); err != nil {
+		return s.Survey, err
+	}
+	_, err = r.PlanRestore(ctx, Target{Instance: instance})
+	if len(s.Problems) == 0 {
+		err = s.noteProblem(err)
+	} else if base.GetCode(err) == base.CodeCorrupt {
+		err = nil
+	}
+	return s.Survey, err
+}
+
+// noteProblem records an error with CodeCorrupt, and returns any other.
+func (s *surveyor) noteProblem(err error) error {
+	if base.GetCode(err) != base.CodeCorrupt {
+		return err
+	}
+	s.Problems = append(s.Problems, err.Error())
+	return nil
+}
+
+func (s *surveyor) surveyHistory(ctx context.Context, bases []baseName) error {
+	var complete []baseName
+	for _, b := range bases {
+		if err := s.checkParts(ctx, b); err == nil {
+			complete = append(complete, b)
+		} else if err := s.noteProblem(err); err != nil {
+			return err
+		}
+	}
+	// run joins the segments since the latest break.
+	var run *segmentName
+	for listed, err := range s.client.listSegments(ctx, bases[0].history, 0) {
+		if err == nil {
+			err = s.addObject(ctx, Object{Name: s.client.formatSegmentName(listed.segmentName), Size: listed.size})
+		}
+		if err == nil && run != nil && listed.after > run.last {
+			s.addPeriod(*run, complete)
+			err, run = s.checkBreak(ctx, run.last, listed.segmentName), nil
+		}
+		if err != nil {
+			return err
+		}
+		if run != nil {
+			listed.after = min(listed.after, run.after)
+		}
+		run = &listed.segmentName
+	}
+	if run != nil {
+		s.addPeriod(*run, complete)
+	}
+	return nil
+}
+
+// checkBreak records a problem if next belongs to the chain that has the index last, as opposed to one after a gap.
+func (s *surveyor) checkBreak(ctx context.Context, last uint64, next segmentName) error {
+	content, err := s.client.getSegment(ctx, next)
+	if err == nil && content.origin < next.after {
+		s.Problems = append(s.Problems, fmt.Sprintf("the commits of history %d from index %d to %d are missing", next.history.ordinal, last+1, next.after))
+	}
+	return s.noteProblem(err)
+}
+
+func (s *surveyor) addPeriod(run segmentName, bases []baseName) {
+	bases = slices.DeleteFunc(slices.Clone(bases), func(b baseName) bool { return b.start < run.after || b.end > run.last })
+	if len(bases) == 0 {
+		return
+	}
+	idleMark := s.reader.findMark(s.Instance, func(m mark) bool { return m.history == run.history && m.index <= run.last })
+	s.Periods = append(s.Periods, Period{
+		From: bases[0].time.Time(), Until: max(run.time, bases[0].time, idleMark.time).Time(), History: run.history.ordinal, Bases: len(bases),
+	})
+}
+
+// checkParts fails with CodeCorrupt unless each part of b is listed.
+func (s *surveyor) checkParts(ctx context.Context, b baseName) error {
+	loaded, err := s.client.getManifest(ctx, b)
+	if err != nil {
+		return err
+	}
+	count := 0
+	for object, err := range s.client.listObjects(ctx, s.client.formatCopyPrefix(b), "") {
+		if err == nil && object.Name == s.client.formatPartName(b, count) {
+			count, err = count+1, s.addObject(ctx, object)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if count < loaded.countParts() {
+		return newMissingObjectError(s.client.formatPartName(b, count))
+	}
+	return nil
+}
+
+func (s *surveyor) addObject(ctx context.Context, object Object) error {
+	if s.Objects, s.Bytes = s.Objects+1, s.Bytes+object.Size; s.verify == nil {
+		return nil
+	}
+	if s.unverified = append(s.unverified, object); len(s.unverified) < listPageSize {
+		return nil
+	}
+	return s.verifyObjects(ctx)
+}
+
+func (s *surveyor) verifyObjects(ctx context.Context) error {
+	objects := s.unverified
+	s.unverified = nil
+	var mutex sync.Mutex
+	return RunForEach(ctx, s.client.scheduler, len(objects), partSlotCount, func(ctx context.Context, index int) error {
+		return s.reader.partSlots.runWithSlot(ctx, func() (err error) {
+			buffer := buffers.Get()
+			defer buffers.Put(buffer)
+			*buffer, err = s.client.getObject(ctx, objects[index].Name, *buffer)
+			s.verify(objects[index].Size)
+			mutex.Lock()
+			defer mutex.Unlock()
+			return s.noteProblem(err)
+		})
+	})
+}
