@@ -47,6 +47,7 @@ It runs after the kernel, or for latency in turns with it.`,
 	flags.Float64Var(&options.RateFactor, "rate-factor", 0, "multiplies the rates of sparse and capacity, which then does not search")
 	addReplicasFlag(command, &options.Replicas)
 	flags.BoolVar(&options.SkipFloor, "skip-floor", false, "do not measure the floor")
+	flags.BoolVar(&options.TracesPhases, "phases", false, "split the latency of a typical call and of the slowest 1% into phases")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory on the disk to measure (default: the temporary directory)")
 	addJSONFlag(command, &asJSON)
 	return command

@@ -29,6 +29,8 @@ type Report struct {
 	FixedRates      []FixedRate `json:"fixed_rates,omitempty"`
 	FloorFixedRates []FixedRate `json:"floor_fixed_rates,omitempty"`
 
+	Phases []Phase `json:"phases,omitempty"`
+
 	// LargeCalls is the number of large calls in the window. The other latencies and rates are those of the small calls.
 	LargeCalls int64   `json:"large_calls,omitempty"`
 	LargeP50Ms float64 `json:"large_p50_ms,omitempty"`
@@ -130,6 +132,7 @@ func (r *Report) WriteText(output io.Writer) {
 	if max(r.CoreBusyShare, r.FloorCoreBusyShare) > saturatedShare && r.Benchmark == "sparse" {
 		fmt.Fprintln(output, "warning     the cores are saturated, which hides the cost of a sparse call; allow more cores or lower --instances")
 	}
+	writePhases(output, r.Phases)
 	writeFixedRates(output, "fixed rate", r.FixedRates)
 	writeFixedRates(output, "its floor", r.FloorFixedRates)
 	if r.CallsPerSecondPerCore != nil {
