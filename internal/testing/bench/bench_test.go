@@ -122,7 +122,8 @@ type recordingSystem struct {
 }
 
 func (s *recordingSystem) executeCall(_ context.Context, call plannedCall) error {
-	s.digest.Add(xxhash.Sum64String(fmt.Sprintf("{%d %s %s %s %v %t}", call.token, call.service, call.routingKey, call.owner, call.payload, call.isCancelled)))
+	text := fmt.Sprintf("{%d %s %s %s %v %t}", call.token, call.service, call.routingKey, call.owner, call.payload, call.isCancelled)
+	s.digest.Add(xxhash.Sum64String(text))
 	return nil
 }
 

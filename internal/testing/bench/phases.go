@@ -97,7 +97,8 @@ func joinTraces(traces []*phaseTrace) (complete []*tracedCall) {
 			calls[entry.CallID], call.times[entry.Event] = call, cmp.Or(call.times[entry.Event], entry.Time)
 			if entry.Event == eventFunctionRan {
 				call.caller = trace.Commits
-			} else if entry.Event == eventHandlerRan {
+			}
+			if entry.Event == eventHandlerRan {
 				call.callee = trace.Commits
 			}
 		}
