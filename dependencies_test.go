@@ -15,6 +15,6 @@ func TestRootPackageLinksNoOptionalLibrary(t *testing.T) {
 	importPaths := strings.Fields(string(output))
 	require.Contains(t, importPaths, "database/sql")
 	for _, importPath := range importPaths {
-		assert.NotRegexp(t, `prometheus|opentelemetry|protocodec|cobra|^net/http$`, importPath)
+		assert.NotRegexp(t, `prometheus|opentelemetry|protocodec|cobra|minio|^net/http$`, importPath)
 	}
 }

@@ -112,3 +112,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node lacks instances that its service should have. `callkernel nodes` says why.
+      - alert: CallkernelArchiveLagging
+        expr: callkernel_archive_lag_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive lacks the last {{ $value | humanizeDuration }} of {{ $labels.instance_name }}. `callkernel status` says why.
+      - alert: CallkernelArchiveGap
+        expr: increase(callkernel_archive_gaps_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The archive cannot restore a period of an instance. `callkernel archive` shows which.

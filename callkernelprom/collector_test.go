@@ -30,8 +30,10 @@ func startCluster(t *testing.T, names ...string) *kerneltest.Cluster {
 		}
 	}
 	require.NoError(t, cluster.Directory.ReplaceWithServices(nil, cluster.Directory.ListInstances()...)) // Three nodes replicate.
+	archiveDirectory := t.TempDir()
 	var group sync.WaitGroup
 	for _, node := range cluster.Nodes {
+		node.Config.Archive = &callkernel.ArchiveConfig{Directory: archiveDirectory}
 		group.Go(node.Start)
 	}
 	group.Wait()

@@ -28,6 +28,11 @@ var (
 	desiredCopiesMetric = declareMetric("instance_desired_copies", "Copies that an instance which the node leads should have.", instanceLabel)
 	lagMetric           = declareMetric("replica_lag_entries", "Commits that a replica lacks, as its leader knows.", instanceLabel, "replica_node")
 	respondingMetric    = declareMetric("replica_is_responding", "1 if a replica responds to its leader.", instanceLabel, "replica_node")
+
+	archiveLagMetric    = declareMetric("archive_lag_seconds", "Age of the oldest commit that cannot be restored from the archive.", instanceLabel)
+	archiveGapsMetric   = declareMetric("archive_gaps_total", "Times that the node could not continue the archive of an instance.")
+	archiveErrorsMetric = declareMetric("archive_errors_total", "Failed requests to the archive's store.")
+	archiveBytesMetric  = declareMetric("archive_written_bytes_total", "Size of the segments and base copies that the node has written.")
 )
 
 type nodeCollector struct{ node *callkernel.Node }
@@ -60,7 +65,15 @@ func (s metricSink) addNode(stats callkernel.NodeStats) {
 	s.addCounter(nodeSyncsMetric, stats.Syncs)
 	s.addCounter(takeoversMetric, stats.Takeovers)
 	s.addCounter(failoversMetric, stats.Failovers)
+	if stats.Archive != nil {
+		s.addCounter(archiveGapsMetric, stats.Archive.Gaps)
+		s.addCounter(archiveErrorsMetric, stats.Archive.Errors)
+		s.addCounter(archiveBytesMetric, stats.Archive.BytesWritten)
+	}
 	for _, replica := range stats.Replicas {
+		if replica.Archive != nil {
+			s.addGauge(archiveLagMetric, replica.Archive.Lag.Seconds(), replica.Instance)
+		}
 		isLeader := replica.Leader == stats.Node
 		s.addFlag(hasLeaderMetric, replica.Leader != "", replica.Instance)
 		s.addFlag(isLeaderMetric, isLeader, replica.Instance)

@@ -54,3 +54,15 @@ tests:
         eval_time: 100m
         exp_samples:
           - {labels: '{instance="unhealthy"}', value: 7}
+  - name: every archive alert fires for the unhealthy node and none for the healthy one
+    interval: 5m
+    input_series:
+      - {series: 'callkernel_archive_lag_seconds{instance="unhealthy",instance_name="a.0"}', values: 0+300x20}
+      - {series: 'callkernel_archive_lag_seconds{instance="healthy",instance_name="a.1"}', values: 1x19 90}
+      - {series: 'callkernel_archive_gaps_total{instance="unhealthy"}', values: 0x17 1 1 1}
+      - {series: 'callkernel_archive_gaps_total{instance="healthy"}', values: 0 1x19}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 100m
+        exp_samples:
+          - {labels: '{instance="unhealthy"}', value: 2}

@@ -43,6 +43,8 @@ type nodeDeployment struct {
 	adminAddresses []string
 	// register, if set, adds to the handler of chargeMethod.
 	register func(*callkernel.Kernel)
+	// adjustments change the configuration of each node.
+	adjustments []func(*callkernel.NodeConfig)
 }
 
 // startListedNodes starts nodes that the directory lists, with the one instance payments.0.
@@ -124,6 +126,9 @@ func (d *nodeDeployment) startNode(index int, config callkernel.NodeConfig) {
 		return network
 	}}
 	environment.ReportedDatabaseFormat = base.GetEnvironment(ctx).ReportedDatabaseFormat
+	for _, adjust := range d.adjustments {
+		adjust(&config)
+	}
 	node, err := callkernel.OpenNode(base.WithEnvironment(ctx, environment), config)
 	require.NoError(d.tb, err)
 	d.nodes[index] = node

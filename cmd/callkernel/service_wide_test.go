@@ -25,8 +25,8 @@ var (
 )
 
 // startAccountNodes starts three nodes with a keyed service that has accountCount accounts.
-func startAccountNodes(t *testing.T, instanceCount, accountCount int) *nodeDeployment {
-	d := &nodeDeployment{register: func(k *callkernel.Kernel) {
+func startAccountNodes(t *testing.T, instanceCount, accountCount int, adjustments ...func(*callkernel.NodeConfig)) *nodeDeployment {
+	d := &nodeDeployment{adjustments: adjustments, register: func(k *callkernel.Kernel) {
 		// A failure stops the kernel, and the next one repeats the migration.
 		_ = k.Migrate(context.Background(), func(ctx context.Context, tx *callkernel.Tx) error {
 			_, err := tx.ExecContext(ctx, accountsSchema)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -63,15 +64,23 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 	return err
 }
 
+// printInstances has the column ARCHIVE LAG only if an instance has an archive.
 func printInstances(p *printer, instances []adminapi.InstanceStatus) {
-	p.printRow("INSTANCE", "STATE", "LEADER", "COPIES", "LAG", "UPTIME", "BACKLOG", "BOUND", "RUNS", "PEERS", "DATABASE", "PROBLEMS")
+	hasArchive := slices.ContainsFunc(instances, func(instance adminapi.InstanceStatus) bool { return instance.Result.Archive != nil })
+	printRow := func(archiveLag string, cells ...any) {
+		if hasArchive {
+			cells = slices.Insert(cells, len(cells)-1, any(archiveLag))
+		}
+		p.printRow(cells...)
+	}
+	printRow("ARCHIVE LAG", "INSTANCE", "STATE", "LEADER", "COPIES", "LAG", "UPTIME", "BACKLOG", "BOUND", "RUNS", "PEERS", "DATABASE", "PROBLEMS")
 	for _, instance := range instances {
 		var leader, copies, lag string
 		if replica := instance.Replica; replica != nil {
 			leader, copies, lag = describeLeader(replica), describeCopies(replica), describeLag(replica)
 		}
 		if instance.Error != nil {
-			p.printRow(instance.Instance, strings.ToUpper(string(instance.Error.Code)), leader, copies, lag, "", "", "", "", "", "", instance.Error.Message)
+			printRow("", instance.Instance, strings.ToUpper(string(instance.Error.Code)), leader, copies, lag, "", "", "", "", "", "", instance.Error.Message)
 			continue
 		}
 		summary, state := instance.Result, string(instance.Result.Mode)
@@ -79,15 +88,23 @@ func printInstances(p *printer, instances []adminapi.InstanceStatus) {
 			state += ",draining"
 		}
 		if summary.Mode == base.ModeWaiting {
-			p.printRow(instance.Instance, state, leader, copies, lag, "", "", "", "", "", "", strings.Join(summary.Problems, "; "))
+			printRow("", instance.Instance, state, leader, copies, lag, "", "", "", "", "", "", strings.Join(summary.Problems, "; "))
 			continue
 		}
 		if summary.OpenedAt.IsZero() {
 			state = "stored:" + state
 		}
-		p.printRow(instance.Instance, state, leader, copies, lag, formatAge(summary.OpenedAt), summary.BacklogCalls, summary.BoundCalls,
-			summary.OpenRuns, summary.ConnectedPeers, humanize.IBytes(uint64(summary.DatabaseBytes)), strings.Join(summary.Problems, "; "))
+		printRow(describeArchiveLag(summary.Archive), instance.Instance, state, leader, copies, lag, formatAge(summary.OpenedAt), summary.BacklogCalls,
+			summary.BoundCalls, summary.OpenRuns, summary.ConnectedPeers, humanize.IBytes(uint64(summary.DatabaseBytes)),
+			strings.Join(summary.Problems, "; "))
 	}
+}
+
+func describeArchiveLag(stats *base.ArchiveStats) string {
+	if stats == nil {
+		return ""
+	}
+	return stats.Lag.Round(100 * time.Millisecond).String()
 }
 
 func describeLeader(replica *adminapi.Replica) string {

@@ -47,6 +47,9 @@ type Summary struct {
 
 	Schedules []base.ScheduleStats `json:"schedules,omitzero"`
 
+	// Archive is nil unless the instance has one.
+	Archive *base.ArchiveStats `json:"archive,omitzero"`
+
 	// Problems lists what needs an operator's attention.
 	Problems []string `json:"problems"`
 }
@@ -88,7 +91,7 @@ func Summarize(stats base.Stats) Summary {
 			summary.Mode = base.ModeWaiting
 		}
 	}
-	summary.Problems = summary.listProblems(replica)
+	summary.Archive, summary.Problems = replica.Archive, append(summary.listProblems(replica), describeArchive(replica.Archive)...)
 	for _, problem := range []string{describeRetries(stats.Methods), describeHolds(stats.HeldRuns), stats.ShardHandoff, replica.Problem} {
 		if problem != "" {
 			summary.Problems = append(summary.Problems, problem)
@@ -96,6 +99,28 @@ func Summarize(stats base.Stats) Summary {
 	}
 	return summary
 }
+
+// describeArchive returns the problems of stats, which may be nil.
+func describeArchive(stats *base.ArchiveStats) (problems []string) {
+	switch {
+	case stats == nil:
+		return nil
+	case stats.Problem != "":
+		problems = append(problems, stats.Problem)
+	case stats.IsBehind && !stats.HasBase:
+		problems = append(problems, fmt.Sprintf("the archive has lacked a base copy for %v", stats.Lag.Round(time.Second)))
+	case stats.IsBehind:
+		problems = append(problems, fmt.Sprintf("the archive lacks the commits of %v", stats.Lag.Round(time.Second)))
+	}
+	if stats.Gaps > 0 && time.Since(stats.LatestGapAt) < archiveGapNoticeDuration {
+		problems = append(problems,
+			fmt.Sprintf(`the archive has a gap before %s; "callkernel archive" shows it`, stats.LatestGapAt.UTC().Format(time.RFC3339)))
+	}
+	return problems
+}
+
+// archiveGapNoticeDuration is how long a gap counts as a problem.
+const archiveGapNoticeDuration = time.Hour
 
 // describeRetries names the method that has the most runs which keep failing, or returns "".
 func describeRetries(methods []base.MethodStats) string {

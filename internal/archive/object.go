@@ -115,8 +115,8 @@ func newMissingObjectError(name string) error {
 	return base.Errorf(base.CodeCorrupt, "the archive is incomplete: object %s is missing", name)
 }
 
-// isUnreadable reports whether err concerns the content of an object, so that no repetition of the request helps.
-func isUnreadable(err error) bool {
+// IsUnreadable reports whether err concerns the content of an object, so that no repetition of the request helps.
+func IsUnreadable(err error) bool {
 	code := base.GetCode(err)
 	return code == base.CodeCorrupt || code == base.CodePermissionDenied || code == base.CodeUnsupportedVersion
 }

@@ -82,7 +82,7 @@ func (r *Reader) Refresh(ctx context.Context) (*Reader, error) {
 	refreshed.marks = make([]nodeMarks, len(names))
 	if err := RunForEach(ctx, r.client.scheduler, len(names), requestCount, func(ctx context.Context, index int) error {
 		err := r.client.getContent(ctx, names[index], &refreshed.marks[index])
-		if isUnreadable(err) { // No state depends on a mark, and any other object reports a wrong key.
+		if IsUnreadable(err) { // No state depends on a mark, and any other object reports a wrong key.
 			refreshed.marks[index], err = nodeMarks{}, nil
 		}
 		return err
@@ -92,6 +92,9 @@ func (r *Reader) Refresh(ctx context.Context) (*Reader, error) {
 	slices.SortStableFunc(refreshed.marks, func(a, b nodeMarks) int { return cmp.Compare(a.writtenAt, b.writtenAt) })
 	return &refreshed, nil
 }
+
+// GetService returns ReaderOptions.Service.
+func (r *Reader) GetService() string { return r.options.Service }
 
 // GetServiceID returns the id of the archived service.
 func (r *Reader) GetServiceID() string { return r.options.ServiceID }

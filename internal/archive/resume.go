@@ -42,7 +42,7 @@ func (s *Shipper) findChainInHistory(ctx context.Context, h history, bases []bas
 	}
 	if tail != nil && tail.last <= committed.CommitIndex && !s.hasLostEntries {
 		found, err := s.loadChain(ctx, *tail, bases)
-		if !isUnreadable(err) {
+		if !IsUnreadable(err) {
 			return found, err
 		}
 		s.logger.Warn("the archive begins another chain, because its last segment is unreadable", "error", err)

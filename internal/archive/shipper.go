@@ -17,6 +17,8 @@ const (
 	firstPollInterval = 10 * time.Millisecond
 	// segmentOverheadBytes is what the request for a segment costs a restore, in bytes of a base.
 	segmentOverheadBytes = 16 << 10
+	// toleratedLag is the delay beyond Limits.Interval from which the archive counts as behind.
+	toleratedLag = time.Minute
 	// maxChainsPerPass bounds the chains that one pass begins: one after a gap, and one in another history.
 	maxChainsPerPass = 3
 )
@@ -142,6 +144,7 @@ func (s *Shipper) GetStats() (stats base.ArchiveStats) {
 	if oldestTime = base.PickEarliest(oldestTime, committedAt.Monotonic); oldestTime != 0 {
 		stats.Lag = s.archiver.getTime() - oldestTime
 	}
+	stats.IsBehind = stats.Lag > s.archiver.options.Limits.Interval+toleratedLag
 	return stats
 }
 

@@ -104,6 +104,12 @@ func (c *client) deleteObject(ctx context.Context, name string) error {
 func (c *client) listPage(ctx context.Context, prefix, startAfter string, limit int) (page []Object, err error) {
 	err = c.runRequest(ctx, "list", prefix, requestTimeout, func(ctx context.Context) (err error) {
 		page, err = c.store.List(ctx, prefix, startAfter, limit)
+		for _, object := range page {
+			if err == nil && object.Name <= startAfter { // A directory bucket of S3 does that.
+				err = fmt.Errorf("the store lists %s after %s, but an archive needs names in byte order", object.Name, startAfter)
+			}
+			startAfter = object.Name
+		}
 		return err
 	})
 	return page, err

@@ -35,6 +35,8 @@ func newDefaultArchiveLimits() ArchiveLimits {
 type ArchiveStats struct {
 	// Lag is the age of the oldest commit that cannot be restored from the archive, or 0.
 	Lag time.Duration `json:"lag_ns"`
+	// IsBehind says that Lag exceeds the interval of the uploads by over a minute.
+	IsBehind bool `json:"is_behind,omitzero"`
 	// MaxLag is the longest time that this node has measured from a commit until its segment was stored.
 	MaxLag time.Duration `json:"max_lag_ns"`
 	// HasBase is false until a base copy is complete, at first and after a gap.
@@ -56,6 +58,3 @@ type NodeArchiveStats struct {
 	// Gaps is the sum of ArchiveStats.Gaps over all instances that the node has run.
 	Gaps uint64 `json:"gaps"`
 }
-
-// ArchiveGapNoticeDuration is how long the status of an instance reports a gap.
-const ArchiveGapNoticeDuration = time.Hour

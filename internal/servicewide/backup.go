@@ -2,16 +2,12 @@ package servicewide
 
 import (
 	"context"
-	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/gofrs/flock"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -20,12 +16,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
-const (
-	// IncompleteMarker is the name of a file in the directory of a backup, until that has every instance. The file lists them.
-	IncompleteMarker = "INCOMPLETE"
-	// maxKeptFileAge is the default Config.Retention, within which peers can account for the calls that a backup lacks.
-	maxKeptFileAge = time.Hour
-)
+// maxKeptFileAge is the default Config.Retention, within which peers can account for the calls that a backup lacks.
+const maxKeptFileAge = time.Hour
 
 // BackupFile is the copy of one instance.
 type BackupFile struct {
@@ -34,63 +26,21 @@ type BackupFile struct {
 	WrittenAt time.Time `json:"written_at"`
 }
 
-// GetCopyPath returns the file of instance in a directory of backups or restored copies.
-func GetCopyPath(directory, instance string) string { return filepath.Join(directory, instance+".db") }
-
 // BackUp writes a file for each instance to directory, which it creates if necessary. If an earlier backup there is incomplete, it keeps
 // the recent files of that. It never replaces a file of a complete backup.
 func (o Operation) BackUp(ctx context.Context, directory string) ([]adminapi.Reply[BackupFile], error) {
-	marker, err := o.lockBackupDirectory(directory)
+	marker, err := lockCopyDirectory(directory, o.recordSelection)
 	if err != nil {
 		return nil, err
 	}
 	defer marker.Close()
-	partialPaths, _ := fs.Glob(os.DirFS(directory), database.PartialBackupPattern) // The pattern is valid.
-	for _, name := range partialPaths {
-		os.RemoveAll(filepath.Join(directory, name))
-	}
 	replies := runOnInstances(ctx, o, false, func(ctx context.Context, target adminapi.Target) (BackupFile, error) {
 		return o.backUpInstance(ctx, target, GetCopyPath(directory, target.Name))
 	})
 	if len(adminapi.ListFailures(replies)) > 0 {
 		return replies, nil
 	}
-	return replies, errors.Join(os.Remove(marker.Path()), syncDirectory(directory), syncDirectory(filepath.Dir(filepath.Clean(directory))))
-}
-
-func syncDirectory(path string) error {
-	return base.NewSystemFileSystem(base.FileHooks{}).SyncDirectory(path)
-}
-
-// lockBackupDirectory returns the marker, which it creates before any other file.
-func (o Operation) lockBackupDirectory(directory string) (*flock.Flock, error) {
-	markerPath := filepath.Join(directory, IncompleteMarker)
-	if _, err := os.Stat(markerPath); err != nil {
-		entries, err := os.ReadDir(directory)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, base.Errorf(base.CodeInvalidArgument, "the directory of the backup: %w", err)
-		}
-		// A repetition would take such a file for one of its own.
-		if index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) == ".db" }); index >= 0 {
-			return nil, base.Errorf(base.CodeInvalidArgument, "%q already has a database, %s; give each backup a directory of its own",
-				directory, entries[index].Name())
-		}
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	marker := flock.New(markerPath)
-	isLocked, err := marker.TryLock()
-	if err == nil && !isLocked {
-		err = base.Errorf(base.CodeDatabaseLocked, "another backup is writing to %q", directory)
-	}
-	if err == nil {
-		err = errors.Join(o.recordSelection(markerPath), syncDirectory(directory))
-	}
-	if err != nil {
-		return nil, errors.Join(err, marker.Close())
-	}
-	return marker, nil
+	return replies, completeCopyDirectory(directory)
 }
 
 // recordSelection keeps a backup of fewer instances from removing the marker of an incomplete one.
@@ -117,7 +67,7 @@ func (o Operation) backUpInstance(ctx context.Context, target adminapi.Target, p
 		return earlier, nil
 	}
 	// An outdated file stays until its replacement is complete, since the instance may be lost by now.
-	newPath := filepath.Join(filepath.Dir(path), strings.Replace(database.PartialBackupPattern, "*", target.Name, 1)+".new")
+	newPath := getPartialCopyPath(filepath.Dir(path), target.Name)
 	defer os.RemoveAll(newPath)
 	err := database.ImportBackup(ctx, newPath, func(output io.Writer) (pagefile.ChecksumPair, error) {
 		result, err := target.Controller.ExportDatabase(ctx, io.MultiWriter(output, o.Progress))
