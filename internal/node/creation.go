@@ -26,6 +26,9 @@ type formationState struct {
 func (n *Node) listMissingInstances() []string {
 	isHeld := map[string]bool{}
 	for _, m := range n.members.listMembers(responseTimeout) {
+		if n.record.Formation == membership.Forming && m.report.Deployment != n.record.Deployment { // Its replicas are of a discarded formation.
+			continue
+		}
 		for _, name := range m.report.Held {
 			_, isForming := slices.BinarySearch(m.report.Forming, name)
 			isHeld[name] = isHeld[name] || !isForming

@@ -161,10 +161,25 @@ func (n *Node) explainOutage(others []*member) string {
 	for _, m := range others {
 		degraded = cmp.Or(degraded, m.report.Degraded)
 	}
-	if degraded != "" && !n.health.report.HasBeenReady {
+	if n.health.report.HasBeenReady {
+		return ""
+	}
+	if degraded = cmp.Or(degraded, n.findGroupWithTooFewVoters()); degraded != "" {
 		return fmt.Sprintf("instance %s lacks a copy", degraded)
 	}
 	return ""
+}
+
+// findGroupWithTooFewVoters returns the first instance of this node that has fewer voters than the replica count, or "". Its leader's
+// report can predate a rise of that count.
+func (n *Node) findGroupWithTooFewVoters() (instance string) {
+	for name, status := range n.statuses {
+		voters := slices.DeleteFunc(slices.Clone(status.Members), func(m replication.MemberStatus) bool { return !m.IsVoter })
+		if _, isListed := n.options.GetDirectory().GetInstance(name); isListed && status.IsCurrentVoter && len(voters) < n.getReplicaCount() {
+			instance = min(cmp.Or(instance, name), name)
+		}
+	}
+	return instance
 }
 
 // isInstanceRunning reports whether runner runs instance. Only the runner's report says whether the instance lacks a copy, so a node

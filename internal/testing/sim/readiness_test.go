@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 )
 
@@ -198,4 +200,29 @@ func TestRestartedNodeStaysUnreadyWhileLeaderIsSilent(t *testing.T) {
 		defer leader.Process.Resume()
 		return f.checkStaysUnready(spare, 9*time.Second)
 	})
+}
+
+// In about a tenth of the seeds, the leader reports all copies shortly before it learns of the added nodes.
+func TestRestartedNodeIsNotReadyWhileGrowingGroupHasTwoVoters(t *testing.T) {
+	for seed := uint64(20); seed < 50; seed++ {
+		assert.Empty(t, runOperatorScript(seed, callkernel.Service{Name: "trucks", Instances: 4, Keyed: true}, 2, func(o *orchestrator) error {
+			o.monitor.isStopped = true
+			restarted := o.machines[1]
+			killNode(restarted)
+			o.addNodes(3)
+			o.Sleep(o.drawOffset(time.Second))
+			o.restartPod(restarted)
+			for end := o.Elapsed() + time.Minute; checkReady(restarted) != nil; o.Sleep(time.Millisecond) {
+				if o.Elapsed() > end {
+					return checkReady(restarted)
+				}
+			}
+			for _, replica := range restarted.Process.Node.GetStats().Replicas {
+				if voters := slices.DeleteFunc(replica.Members, func(m base.MemberStats) bool { return !m.Voter }); len(voters) == 2 {
+					return fmt.Errorf("%s is ready, but %s has only the voters %+v", restarted.Name, replica.Instance, voters)
+				}
+			}
+			return nil
+		}), "seed %d", seed)
+	}
 }

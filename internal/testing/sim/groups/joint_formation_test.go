@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // startUntilJoint returns when each of observers has committed the first joint configuration, and not its end.
@@ -32,6 +34,28 @@ func TestCreatorThatLosesItsDiskInJointConfigurationFormsGroupAgain(t *testing.T
 		s.restartWithEmptyDisk(s.hosts[0])
 		assert.Less(t, s.timeNextCommit(), 10*time.Second)
 		assert.NoError(t, s.waitForConvergence())
+	})
+}
+
+// The invited nodes tell the returning creator their starts, and delete their empty replicas before the creation is repeated.
+func TestCreatorFormsGroupAgainAfterItsLearnersHaveGivenUp(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		creator := s.hosts[0]
+		s.hasLostData = true
+		s.start(s.hosts...)
+		hasReplica := func(h *host) bool {
+			_, isFound := h.getStatus(s.instance.name)
+			return isFound
+		}
+		s.pollUntil(func() bool { return hasReplica(s.hosts[1]) })
+		s.instance.commitCount = 1 // The next process starts with JoinGroup.
+		s.restartWithEmptyDisk(creator)
+		s.pollUntil(func() bool { return hasReplica(creator) })
+		s.instance.commitCount = 0
+		s.Sleep(time.Minute)
+		assert.False(t, hasReplica(s.hosts[1]))
+		creator.process.Go(func() { creator.process.node.CreateGroup(s.instance.name, replication.CreateEmpty) })
+		assert.Less(t, s.timeNextCommit(), 10*time.Second)
 	})
 }
 
