@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,10 +44,11 @@ func TestReplacementFencesRecreatedServiceThatHasNotRun(t *testing.T) {
 
 		repeated, err := s.nodes[0].InitService(s.ctx, callkernel.InitOptions{Replace: getLockID(t, original), Lock: replacement})
 		require.NoError(t, err)
-		require.NoError(t, s.directory.SetLock(repeated))
-		s.requireFor(time.Second, "a repetition fences nothing", func() bool {
-			return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return strings.Contains(replica.Problem, "init --replace") }) == 0
-		})
+		lock, err := directory.ParseLock("lock", repeated)
+		require.NoError(t, err)
+		generation, err := strconv.ParseUint(s.getIncarnation(lock.ScheduleOwner)[:4], 16, 16)
+		require.NoError(t, err)
+		require.LessOrEqual(t, uint64(lock.Generations[lock.ScheduleOwner]), generation, "a repetition fences the instance")
 	})
 }
 
