@@ -128,7 +128,7 @@ func (m *Machine) sendStatus(r *run, s *session) {
 		}
 		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})
 	} else {
-		status.AckNow = r.announced
+		status.AckNow, status.CallerEpoch = r.announced, s.getCallerEpoch()
 		status.HasNoEffect, status.FirstLostSignal = r.HasNoEffect, r.getFirstLostSignal()
 		m.send(s, status)
 	}
@@ -162,7 +162,7 @@ func (m *Machine) replyToProbe(s *session, sequence wire.Sequence) (hasRun bool)
 	} else {
 		s.timeouts.NoteLoss(m.now.Monotonic)
 	}
-	m.sendAfterCommit(s, &wire.Refusal{Sequence: sequence, Code: code})
+	m.sendAfterCommit(s, &wire.Refusal{Sequence: sequence, Code: code, CallerEpoch: s.getCallerEpoch()})
 	return false
 }
 

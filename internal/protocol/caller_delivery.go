@@ -71,8 +71,8 @@ func (m *Machine) deliverCall(c *call) {
 	}
 	isOverdue, isUnanswered := d.isOverdue, d.isUnanswered
 	d.isOverdue, d.isUnanswered = false, false
-	switch {
-	case s == nil, !needsCancel && !needsCall, needsCancel && !m.admitCancel(c, s):
+	switch hasOutcome := m.reconcilePermit(c, s); {
+	case s == nil, hasOutcome, !needsCancel && !needsCall, needsCancel && !m.admitCancel(c, s):
 		m.stopTimer(&d.timer)
 		m.withdrawOverdue(&d.probe)
 	case needsCancel && (d.sentOn != s || !d.sentCancel || isUnanswered):
@@ -89,6 +89,7 @@ func (m *Machine) deliverCall(c *call) {
 		d.canProveLoss = !s.outbox.MayBeTransferring(c.Request.Size())
 		m.reportOverdue(s, &d.probe, c, c.Sequence)
 	}
+	m.probeInheritedMark(c, s)
 }
 
 // awaitAnswer starts the timeout of a message about c that was just sent on s.
@@ -198,6 +199,7 @@ func (m *Machine) receiveRefusal(s *session, refusal *wire.Refusal) {
 	case c == nil: // The call has finished or was bound again.
 	case refusal.Code == base.CodeExpired:
 		m.fence(s.peer, "had the result of call %s acknowledged, which is open in this database", c.ID)
+	case !m.receiveOpenAnswer(c, refusal.CallerEpoch): // The refusal is obsolete.
 	case c.delivery.canProveLoss && c.delivery.sentOn == s:
 		m.noteMissingCall(s, c)
 	}
@@ -207,6 +209,10 @@ func (m *Machine) receiveStatus(s *session, status *wire.Status) {
 	c := m.findBoundCall(s.channel, status.Sequence)
 	if !isExpectedStatus(s.channel, c, status) {
 		m.fence(s.peer, "holds a call or cancel for %s that this database has not sent", status.CallID)
+		return
+	}
+	if c != nil && !status.State.IsFinal() && !m.receiveOpenAnswer(c, status.CallerEpoch) {
+		m.events[eventStaleStatusDropped]++
 		return
 	}
 	if c != nil && status.Counter > c.RunCounter {

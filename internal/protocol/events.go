@@ -24,6 +24,9 @@ const (
 	eventProbeSent
 	eventStatusResent
 	eventStaleStatusDropped
+	eventResultDeferred
+	eventMarkInherited
+	eventUnconfirmedRead
 	eventDuplicateAnswered
 	eventDuplicateRefused
 	eventCancelledLocally
@@ -85,6 +88,9 @@ var eventNames = [eventCount]string{
 	eventProbeSent:            "probe_sent",
 	eventStatusResent:         "status_resent",
 	eventStaleStatusDropped:   "stale_status_dropped",
+	eventResultDeferred:       "result_deferred",
+	eventMarkInherited:        "unconfirmed_call_inherited",
+	eventUnconfirmedRead:      "unconfirmed_call_read",
 	eventDuplicateAnswered:    "duplicate_answered",
 	eventDuplicateRefused:     "duplicate_refused",
 	eventCancelledLocally:     "cancelled_locally",

@@ -24,14 +24,17 @@ type model struct {
 	// isReduced takes three choices away: hooks run, acks leave and refusals arrive at once.
 	isReduced bool
 	isLarge   bool
+	// takeovers, unless 0, enables early results, and replaces the caller's restart.
+	takeovers int
 }
 
 // searchState is a testPair with what its path has used of the model's bounds.
 type searchState struct {
 	*testPair
 
-	cancelCount int
-	restarted   [2]bool
+	cancelCount    int
+	restartCounts  [2]int
+	deposedLeaders []leaderView
 }
 
 type searchAction struct {
@@ -44,6 +47,9 @@ func TestExhaustiveSearch(t *testing.T) {
 		{name: "one short call, two cancels", handlerKind: ShortHandler, calls: 1, cancels: 2},
 		{name: "one long call, two cancels, reduced", handlerKind: LongHandler, calls: 1, cancels: 2, isReduced: true},
 		{name: "two short calls, reduced", handlerKind: ShortHandler, calls: 2, isReduced: true},
+		{name: "early results, one cancel, one takeover", handlerKind: ShortHandler, calls: 1, cancels: 1, takeovers: 1},
+		{name: "early results, two takeovers", handlerKind: ShortHandler, calls: 1, takeovers: 2, isLarge: true},
+		{name: "early results, one long call, reduced", handlerKind: LongHandler, calls: 1, takeovers: 1, isReduced: true, isLarge: true},
 		{name: "one long call, two cancels", handlerKind: LongHandler, calls: 1, cancels: 2, isLarge: true},
 		{name: "two short calls", handlerKind: ShortHandler, calls: 2, isLarge: true},
 		{name: "two short calls, one cancel, reduced", handlerKind: ShortHandler, calls: 2, cancels: 1, isReduced: true, isLarge: true},
@@ -61,6 +67,7 @@ func TestExhaustiveSearch(t *testing.T) {
 // search visits the states breadth first. Machines cannot be copied, so it replays each path.
 func (b model) search(t *testing.T) {
 	visited, outcomes := map[string]bool{}, map[base.State]bool{}
+	hasTakenOverBeforeCommit := false
 	var paths queue[[]searchAction]
 	for paths.push(nil); paths.length() > 0; {
 		path := paths.pop()
@@ -77,6 +84,9 @@ func (b model) search(t *testing.T) {
 			if !visited[reached] {
 				visited[reached] = true
 				paths.push(next)
+				hasTakenOverBeforeCommit = hasTakenOverBeforeCommit || slices.ContainsFunc(state.calls, func(call *testCall) bool {
+					return call.returned.State != 0 && !call.callerState.IsFinal() && state.caller.machine.early.table.isInherited(call.id)
+				})
 				state.inFlight = nil // Liveness must not depend on any message sent so far.
 				state.settle()
 				requireNoViolation(t, state, next)
@@ -89,6 +99,7 @@ func (b model) search(t *testing.T) {
 	}
 	t.Logf("%d states", len(visited))
 	require.True(t, outcomes[base.StateDone])
+	require.Equal(t, b.takeovers > 0, hasTakenOverBeforeCommit)
 	require.Equal(t, b.cancels > 0, outcomes[base.StateCancelled])
 }
 
@@ -103,7 +114,7 @@ func requireNoViolation(t *testing.T, state *searchState, path []searchAction) {
 }
 
 func (b model) replay(path []searchAction) *searchState {
-	state := &searchState{testPair: newTestPair(b.handlerKind)}
+	state := &searchState{testPair: startTestPair(&testPair{handlerKind: b.handlerKind, hasEarlyResults: b.takeovers > 0})}
 	for _, action := range path {
 		b.applyAction(state, action)
 	}
@@ -135,10 +146,10 @@ func (b model) listActions(state *searchState) (actions []searchAction) {
 	add(true, "run caller", func(s *searchState) { s.runJobs(s.caller, 1) })
 	add(true, "save released runs", func(s *searchState) { s.commit(s.callee, s.callee.machine.forceCommit) })
 	for side, n := range state.listNodes() {
-		add(!state.restarted[side], "restart "+n.name, func(s *searchState) {
-			s.restarted[side] = true
-			s.restart(s.listNodes()[side])
-		})
+		add(state.restartCounts[side] < [...]int{max(b.takeovers, 1), 1}[side], "restart "+n.name, func(s *searchState) { s.restartSide(side) })
+	}
+	if b.takeovers > 0 {
+		b.listEarlyResultActions(state, add)
 	}
 	for index, call := range state.calls {
 		suffix, hasAttempt := fmt.Sprint(" ", index+1), state.callee.attempts[call.id] != nil
@@ -157,6 +168,14 @@ func (b model) listActions(state *searchState) (actions []searchAction) {
 	return actions
 }
 
+func (s *searchState) restartSide(side int) {
+	restarted := s.listNodes()[side]
+	if s.restartCounts[side]++; s.hasEarlyResults && restarted == s.caller {
+		s.deposedLeaders = append(s.deposedLeaders, s.getCurrentLeader())
+	}
+	s.restart(restarted)
+}
+
 func (s *searchState) listNodes() [2]*testNode { return [...]*testNode{s.caller, s.callee} }
 
 func (s *searchState) listMessageTexts() (texts []string) {
@@ -171,13 +190,16 @@ func (s *searchState) listMessageTexts() (texts []string) {
 // ids, revisions and timing.
 func (s *searchState) computeFingerprint() string {
 	var text strings.Builder
-	fmt.Fprint(&text, s.restarted, s.listMessageTexts())
+	fmt.Fprint(&text, s.restartCounts, s.listMessageTexts())
 	for _, call := range s.calls {
 		record := s.caller.storage.calls[call.id.Counter]
 		fmt.Fprint(&text, "|", record.State, record.Phase, record.RunCounter, record.CancelCount, record.CancelCode, call.hookCount,
 			call.calleeState, s.callee.attempts[call.id] != nil)
 		if c := s.caller.machine.calls[call.id.Counter]; c != nil {
 			fmt.Fprint(&text, c.delivery.sentOn != nil, c.delivery.sentCancel, c.delivery.cancelReceived)
+		}
+		if s.hasEarlyResults {
+			text.WriteString(s.describeEarlyResults(call))
 		}
 	}
 	for _, stored := range listByKey(s.callee.storage.runs) {

@@ -16,9 +16,9 @@ func (m *Machine) hasFormat(version int) bool { return m.formatVersion.Get() >= 
 // GetFormatVersion returns the format of the database in the current transaction.
 func (m *Machine) GetFormatVersion() int { return m.formatVersion.Get() }
 
-// hasVersion reports whether both sides have offered the wire format version. It requires the peer's Hello.
-func (s *session) hasVersion(version uint64) bool {
-	return min(s.offeredVersion, s.hello.MaxVersion) >= version
+// hasVersion6 reports whether both sides have offered wire.Version6. It requires the peer's Hello.
+func (s *session) hasVersion6() bool {
+	return min(s.offeredVersion, s.hello.MaxVersion) >= wire.Version6
 }
 
 // updateOfferedVersion derives the wire format version of new sessions from the committed database format. The version of a

@@ -7,7 +7,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/protocol/undo"
 	"github.com/gulmarfreight/callkernel/internal/record"
-	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // raisableStorage accepts the change of its format.
@@ -35,7 +34,7 @@ func TestSessionHasVersion6OnlyOnceBothDatabasesHaveFormat8(t *testing.T) {
 		advanceNodes()
 		advanceNodes()
 		for _, node := range nodes {
-			require.Equal(t, expected, node.getSession().hasVersion(wire.Version6), node.name)
+			require.Equal(t, expected, node.getSession().hasVersion6(), node.name)
 		}
 	}
 	pair.startCall()

@@ -14,7 +14,7 @@ func (m *Machine) markInDoubt(c *call, cause string) {
 	m.events[eventCallInDoubt]++
 	m.editCall(c)
 	m.removeFromBacklog(c)
-	c.State, c.Phase = base.StateInDoubt, record.PhaseBound
+	c.State, c.Phase, c.AllowsEarlyResult = base.StateInDoubt, record.PhaseBound, false
 	c.Error = &base.Error{Code: base.CodeInDoubt, Message: cause + `, so it may or may not have taken effect; find out and run "callkernel resolve"`}
 	m.updateTimerEntry(c)
 }

@@ -17,6 +17,7 @@ func (m *Machine) CheckInvariants() error {
 	return errors.Join(
 		m.checkNoEdits(),
 		m.checkCalls(),
+		m.checkMarks(),
 		m.checkRuns(),
 		m.checkChannels(),
 		m.checkDelivery(),

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/flowcontrol"
@@ -34,15 +35,20 @@ func (n *testNode) start() {
 	n.attempts = map[base.CallID]*Attempt{}
 	limits := base.NewDefaultLimits()
 	limits.StartReportDelay = 0 // The report then races with the other messages without a step of the clock.
+	if n.pair.hasEarlyResults {
+		limits.EarlyResultDelay = time.Millisecond
+	}
 	n.machine = New(Options{
-		Self: self, Directory: testDirectory, Limits: limits, Storage: n.storage, Host: n,
+		Self: self, Directory: testDirectory, Limits: limits, Storage: n.storage, Host: n, HasReplicas: n.pair.hasEarlyResults,
 		Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 	}, n.storage.openEpoch(), n.pair.now)
 	kind := ResultHook
 	if n == n.pair.callee {
 		kind = n.pair.handlerKind
 	}
-	n.pair.require(n.machine.Register(testMethod, Policy{}, testFunction(kind)) == nil, "Register failed")
+	if kind != ResultHook || !n.pair.hasEarlyResults {
+		n.pair.require(n.machine.Register(testMethod, Policy{}, testFunction(kind)) == nil, "Register failed")
+	}
 	n.runCycle(n.machine.Start)
 }
 
@@ -130,7 +136,7 @@ func (c *testConn) Send(data []byte) {
 	for _, message := range frame.Messages {
 		single := wire.Frame{Header: frame.Header, Messages: []wire.Message{message}}
 		if text := describeMessage(message); text != "" {
-			c.node.pair.recordMessage(sentMessage{to: c.node.other, frame: single, text: text})
+			c.node.pair.recordMessage(sentMessage{to: c.node.other, frame: single, text: text + c.node.pair.describeCallerEpoch(message)})
 		} else {
 			c.runAtRemote(func(m *Machine) { m.HandleFrame(c.remote, single) })
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -25,7 +26,9 @@ var (
 type testPair struct {
 	caller, callee *testNode
 	handlerKind    FunctionKind
-	now            base.Instant
+	// hasEarlyResults gives both sides replicas, and the caller no hook.
+	hasEarlyResults bool
+	now             base.Instant
 	// control holds connection events and messages that need no choice.
 	control queue[func()]
 	// sent holds every message about a call, and inFlight the indexes of the undelivered ones.
@@ -51,10 +54,16 @@ type testCall struct {
 	revision                 uint64
 	effectCount, hookCount   int
 	cancelDisabled           bool
+	// returned is the outcome that a Wait has returned before its commit, or zero.
+	returned record.CallRecord
 }
 
 func newTestPair(handlerKind FunctionKind) *testPair {
-	p := &testPair{handlerKind: handlerKind, now: base.Instant{Wall: 1, Monotonic: 1}}
+	return startTestPair(&testPair{handlerKind: handlerKind})
+}
+
+func startTestPair(p *testPair) *testPair {
+	p.now = base.Instant{Wall: 1, Monotonic: 1}
 	p.caller = &testNode{pair: p, name: "caller", storage: newMemoryStorage("caller", 1)}
 	p.callee = &testNode{pair: p, name: "callee", storage: newMemoryStorage("callee", 2), other: p.caller}
 	p.caller.other = p.callee
@@ -192,7 +201,7 @@ func (p *testPair) settle() {
 
 func (p *testPair) isSettled() bool {
 	return len(p.caller.machine.calls)+len(p.callee.machine.runs) == 0 &&
-		!slices.ContainsFunc(p.calls, func(call *testCall) bool { return call.hookCount == 0 })
+		!slices.ContainsFunc(p.calls, func(call *testCall) bool { return call.hookCount == 0 && !p.hasEarlyResults })
 }
 
 // observeStates checks the committed state of both sides against G1 to G4.
@@ -216,6 +225,7 @@ func (p *testPair) observeStates() {
 		p.require(!record.State.IsFinal() || record.State == calleeState || record.Channel == 0, "the final states differ")
 		p.require((record.StoppedBy != 0) == (record.State == base.StateCancelled), "a cancel's outcome contradicts the state")
 		p.require(calleeState != base.StateCancelled || record.CancelCount > 0 && !call.cancelDisabled, "a call was wrongly cancelled")
+		p.checkReturnedOutcome(call, &record)
 	}
 	for _, n := range []*testNode{p.caller, p.callee} {
 		p.require(n.machine == nil || n.machine.GetMode() != base.ModeFenced, "an intact database was fenced")
@@ -229,6 +239,24 @@ func (p *testPair) getCallNumber(id base.CallID) int {
 func (p *testPair) recordMessage(message sentMessage) {
 	p.inFlight, p.sent = append(p.inFlight, len(p.sent)), append(p.sent, message)
 	p.logf("message %d to %s: %s", len(p.sent), message.to.name, message.text)
+}
+
+// describeCallerEpoch distinguishes the answers to different leaders, which only early results do.
+func (p *testPair) describeCallerEpoch(message wire.Message) string {
+	switch message := message.(type) {
+	case *wire.Status:
+		return p.describeEpoch(message.CallerEpoch)
+	case *wire.Refusal:
+		return p.describeEpoch(message.CallerEpoch)
+	}
+	return ""
+}
+
+func (p *testPair) describeEpoch(epoch base.Epoch) string {
+	if !p.hasEarlyResults {
+		return ""
+	}
+	return fmt.Sprint(" caller_epoch=", uint64(epoch))
 }
 
 // describeMessage returns "" for a message that is not about a single call.

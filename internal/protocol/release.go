@@ -90,5 +90,6 @@ func (m *Machine) Release() {
 		m.flushSession(s)
 	}
 	out.unflushed = truncate(out.unflushed)
+	m.scheduleEarlyResultTimer()
 	out.call.Request, out.status.Response = nil, nil
 }

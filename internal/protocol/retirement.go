@@ -80,6 +80,9 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 		}
 	}
 	for _, c := range listByKey(m.calls) {
+		if c.Channel == ch.ID {
+			m.clearMark(c)
+		}
 		if c.Phase == record.PhaseBound && c.Channel == ch.ID {
 			m.markInDoubt(c, "the call was sent to instance "+ch.Peer+", whose database "+reason)
 			inDoubt = append(inDoubt, c.ID)

@@ -113,6 +113,8 @@ type CallRecord struct {
 
 	Channel  ChannelID
 	Sequence wire.Sequence
+	// AllowsEarlyResult marks a bound call whose outcome a Wait may return before this record has it. It needs Format8.
+	AllowsEarlyResult bool
 	// RunID, RunCounter, Attempt and Progress come from the callee's latest status. RunCounter is 0
 	// until the callee has acknowledged the call.
 	RunID      base.RecordID

@@ -8,6 +8,8 @@ type CallSummary struct {
 	Method   base.MethodName
 	State    base.State
 	Revision uint64
+	// IsUnconfirmed says that a Wait may have returned an outcome which the record lacks. Summarize does not set it.
+	IsUnconfirmed bool
 
 	cancelCount  uint64
 	cancelRanges []CancelRange
@@ -16,4 +18,9 @@ type CallSummary struct {
 // Summarize returns the summary of the call.
 func (c *CallRecord) Summarize() CallSummary {
 	return CallSummary{ID: c.ID, Method: c.Method, State: c.State, Revision: c.Revision, cancelCount: c.CancelCount, cancelRanges: c.CancelRanges}
+}
+
+// BuildRecord returns a record that has only the fields of the summary.
+func (c CallSummary) BuildRecord() CallRecord {
+	return CallRecord{ID: c.ID, Method: c.Method, State: c.State, Revision: c.Revision, CancelCount: c.cancelCount, CancelRanges: c.cancelRanges}
 }

@@ -9,7 +9,7 @@ import (
 type WaitKind uint8
 
 const (
-	// WaitForRevision ends once the call has reached MinRevision.
+	// WaitForRevision ends once the call has reached MinRevision, and is not unconfirmed.
 	WaitForRevision WaitKind = iota
 	// WaitForResult ends with the call's outcome, or at once if the call does not belong to Method.
 	WaitForResult
@@ -25,6 +25,9 @@ type WaitCondition struct {
 	Cancel      base.CancelID
 }
 
+// AnyRecord holds for each call at once, since none has an empty method. Its reader must not pass the state on, which can be unconfirmed.
+var AnyRecord = WaitCondition{Kind: WaitForResult}
+
 // IsSatisfiedBy reports whether call ends the wait. It treats an unknown Kind as WaitForRevision.
 func (w *WaitCondition) IsSatisfiedBy(call CallSummary) bool {
 	hasOutcome := call.State.IsFinal() || call.State == base.StateInDoubt
@@ -34,7 +37,7 @@ func (w *WaitCondition) IsSatisfiedBy(call CallSummary) bool {
 	case WaitForCancel:
 		return hasOutcome || !call.HasCancel(w.Cancel)
 	default:
-		return call.Revision >= w.MinRevision
+		return call.Revision >= w.MinRevision && !call.IsUnconfirmed
 	}
 }
 

@@ -84,6 +84,9 @@ func newSampleFrame() Frame {
 			}},
 			&WallClockQuery{SentAt: 5},
 			&WallClockReport{QueriedAt: 5, Clock: 7},
+			&Hello{MinVersion: 5, MaxVersion: 6, From: "a", To: "b", Incarnation: 11, Clock: 7, HasReplicas: true},
+			&Status{Sequence: 9, CallID: id, RunID: 40, Counter: 3, State: base.StateDone, CallerEpoch: 0x2122232425262728},
+			&Refusal{Sequence: 8, Code: base.CodeUnknownCall, CallerEpoch: 0x2122232425262728},
 		},
 	}
 }

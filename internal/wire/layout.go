@@ -46,11 +46,12 @@ const (
 
 	kindShardReportAfterRelease messageKind = 46
 	kindKeyQuery                messageKind = 47
+
+	kindRefusalWithEpoch messageKind = 90
 )
 
 func (*Cancel) getKind() messageKind    { return kindCancel }
 func (*Probe) getKind() messageKind     { return kindProbe }
-func (*Refusal) getKind() messageKind   { return kindRefusal }
 func (*Status) getKind() messageKind    { return kindStatus }
 func (*Ack) getKind() messageKind       { return kindAck }
 func (*Grant) getKind() messageKind     { return kindGrant }
@@ -69,6 +70,13 @@ func (m *Hello) getKind() messageKind {
 	default:
 		return kindHello
 	}
+}
+
+func (m *Refusal) getKind() messageKind {
+	if m.CallerEpoch != 0 {
+		return kindRefusalWithEpoch
+	}
+	return kindRefusal
 }
 
 func (m *Drain) getKind() messageKind {
@@ -103,6 +111,8 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(Probe)
 	case kindRefusal:
 		return new(Refusal)
+	case kindRefusalWithEpoch:
+		return &Refusal{CallerEpoch: 1} // Any epoch but 0 makes codeFields read the field.
 	case kindLeaseRequest:
 		return new(LeaseRequest)
 	case kindLease:
@@ -216,7 +226,7 @@ func (m *Hello) codeFields(c binenc.Coder) binenc.Coder {
 	}
 	if m.Clock != 0 {
 		binenc.Int(&c, &m.Clock)
-		c.Flags(&m.IsDrained)
+		c.Flags(&m.IsDrained, &m.HasReplicas)
 	}
 	return c
 }
@@ -251,6 +261,9 @@ func (m *Probe) codeFields(c binenc.Coder) binenc.Coder {
 func (m *Refusal) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.Sequence)
 	binenc.String(&c, &m.Code)
+	if m.CallerEpoch != 0 {
+		binenc.Fixed64(&c, &m.CallerEpoch)
+	}
 	return c
 }
 
@@ -262,10 +275,13 @@ func (m *Status) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.State)
 	binenc.Int(&c, &m.Attempt)
 	binenc.Uint(&c, &m.CancelNumber)
-	hasLostSignal := m.FirstLostSignal != 0
-	c.Flags(&m.Rejected, &m.HasNoEffect, &hasLostSignal)
+	hasLostSignal, hasCallerEpoch := m.FirstLostSignal != 0, m.CallerEpoch != 0
+	c.Flags(&m.Rejected, &m.HasNoEffect, &hasLostSignal, &hasCallerEpoch)
 	if hasLostSignal {
 		binenc.Uint(&c, &m.FirstLostSignal)
+	}
+	if hasCallerEpoch {
+		binenc.Fixed64(&c, &m.CallerEpoch)
 	}
 	c.Bool(&m.AckNow)
 	binenc.String(&c, &m.Progress)

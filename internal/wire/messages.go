@@ -107,6 +107,8 @@ type Hello struct {
 	Clock time.Duration
 	// IsDrained, which needs Clock, says that the sender has finished a drain and has never had a call with the receiver.
 	IsDrained bool
+	// HasReplicas, which needs Clock and Version6, says that other replicas have each commit of the sender.
+	HasReplicas bool
 }
 
 // Call asks the callee to run a method.
@@ -146,6 +148,8 @@ type Refusal struct {
 	// Code is CodeUnknownCall if the call was never received, or CodeExpired if its run was
 	// acknowledged and released for GC.
 	Code base.Code
+	// CallerEpoch is as in Status.
+	CallerEpoch base.Epoch
 }
 
 // Status reports the state of a run. With a final State it is the call's result.
@@ -166,6 +170,8 @@ type Status struct {
 	HasNoEffect bool
 	// FirstLostSignal is the number of the first signal that the failed or cancelled run leaves to no re-drive.
 	FirstLostSignal uint64
+	// CallerEpoch is the receiver's latest epoch that the sender has committed. It is 0 before Version6.
+	CallerEpoch base.Epoch
 	// AckNow asks for an Ack without the usual delay.
 	AckNow bool
 	// Progress is the handler's text.
