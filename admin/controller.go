@@ -27,6 +27,7 @@ func (c controller) CancelCalls(ctx context.Context, request adminapi.CancelRequ
 	}
 	results := make([]adminapi.CancelResult, len(request.CallIDs))
 	cancelIDs := make([]callkernel.CancelID, len(request.CallIDs))
+	ctx = base.AllowUnconfirmedStatus(ctx) // A cancel never waits for the callee.
 	if err := c.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		for index := 0; index < len(results) && err == nil; index++ {
 			results[index], cancelIDs[index], err = c.cancelCall(ctx, tx, request.CallIDs[index])

@@ -205,7 +205,7 @@ func (h *handler) serveCancel(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	status, err := h.findCall(request)
+	status, err := h.findCall(request.WithContext(base.AllowUnconfirmedStatus(ctx))) // cancelCall reads the state again.
 	if err != nil {
 		return err
 	}

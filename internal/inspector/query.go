@@ -38,7 +38,15 @@ type query struct {
 	directory *directory.Snapshot
 }
 
+// outcomeCommitTimeout bounds how long a blocked writer delays a query.
+const outcomeCommitTimeout = 100 * time.Millisecond
+
 func (i *Inspector) newQuery(ctx context.Context) *query {
+	if i.options.GetRunActivities != nil { // Any request to the writer commits the outcomes that a Wait has returned.
+		ctx, cancel := context.WithTimeout(ctx, outcomeCommitTimeout)
+		defer cancel()
+		_, _ = i.options.GetRunActivities(ctx) // After an error, those calls are labelled unconfirmed.
+	}
 	now := time.Now()
 	return &query{Inspector: i, ctx: ctx, startedAt: now, deadline: now.Add(i.scanTimeout), peerNames: map[record.ChannelID]string{}}
 }
