@@ -41,9 +41,9 @@ func WaitInAttempt(
 	if owner != e.options.Self.Name {
 		wait.Owner = owner
 	}
-	e.post(notice(func() { e.machine.BeginWait(wait) }))
+	e.post(attemptNotice{func() { e.machine.BeginWait(wait) }})
 	err := waitForCall()
-	e.post(notice(func() { e.machine.EndWait(wait) }))
+	e.post(attemptNotice{func() { e.machine.EndWait(wait) }})
 	_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
 	return run.noteChildEnd(id, run.suspendOnMismatch(err))
 }

@@ -131,7 +131,7 @@ func (e *Engine) Wake() { e.inbox.signal.Notify() }
 // Apply runs change on the machine in a transaction. If change returns an error, it must have
 // changed nothing.
 func (e *Engine) Apply(ctx context.Context, change func(*protocol.Machine) error) error {
-	return e.execute(ctx, &operation{change: func() error { return change(e.machine) }, mayDetach: true})
+	return e.execute(ctx, &operation{change: func() error { return change(e.machine) }, class: classInternal, mayDetach: true})
 }
 
 // GetStats returns the instance's current figures.

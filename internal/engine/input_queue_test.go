@@ -69,7 +69,7 @@ func TestBothEndsOfDelayedTransactionsGetEqualTime(t *testing.T) {
 	counts := map[time.Duration]int{}
 	for range 55 {
 		duration := durations[queue.pop()]
-		queue.clients.chargeDuration(duration)
+		queue.chargeDuration(duration)
 		counts[duration]++
 	}
 	require.Equal(t, map[time.Duration]int{10 * time.Millisecond: 5, time.Millisecond: 50}, counts)
@@ -87,7 +87,7 @@ func TestBurstOfOneSourceDelaysNoOtherSource(t *testing.T) {
 	counts := map[Source]int{}
 	for range 20 {
 		counts[queue.pop().(*operation).source]++
-		queue.clients.chargeDuration(time.Millisecond)
+		queue.chargeDuration(time.Millisecond)
 	}
 	require.Equal(t, map[Source]int{burstSource: 10, otherSource: 10}, counts)
 }

@@ -7,7 +7,7 @@ import "fmt"
 // number of entries whose IsQueued is true.
 func (s *Scheduler[T]) CheckInvariants(methods map[*Method[T]]int, entryCount int) error {
 	isListed := map[*queue[T]]bool{}
-	for current := s.ready.first; current != nil; current = current.next {
+	for _, current := range s.ready.active {
 		isListed[current.value] = true
 	}
 	var counts [classCount]int
@@ -17,8 +17,8 @@ func (s *Scheduler[T]) CheckInvariants(methods map[*Method[T]]int, entryCount in
 		}
 		for class := range classCount {
 			q := &method.queues[class]
-			if q.isReady != isListed[q] || s.canServe(q) && !q.isReady {
-				return fmt.Errorf("a queue of class %d with %d tasks is missing from the round robin", class, q.countTasks())
+			if q.share.isActive() != isListed[q] || s.canServe(q) && !q.share.isActive() {
+				return fmt.Errorf("a queue of class %d with %d tasks is missing from the ready ones", class, q.countTasks())
 			}
 			counts[class] += q.countTasks()
 			entryCount -= q.countTasks()

@@ -17,9 +17,8 @@ type queue[T any] struct {
 	class         Class
 	lanes         [wire.LaneCount]list[T]
 	selectedCount uint
-	// isReady says that readyNode is in Scheduler.ready.
-	isReady   bool
-	readyNode node[*queue[T]]
+	// share is in Scheduler.ready while it is active.
+	share share[*queue[T]]
 }
 
 func (q *queue[T]) countTasks() int {

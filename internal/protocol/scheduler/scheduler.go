@@ -2,7 +2,11 @@
 // It has no clock, timer or storage; package protocol applies its decisions to records.
 package scheduler
 
-import "github.com/gulmarfreight/callkernel/internal/wire"
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
 
 // Class selects one of the queues of a method.
 type Class uint8
@@ -24,19 +28,21 @@ func (c Class) needsSlot() bool { return c == Attempt || c == Abort }
 
 // Scheduler orders the runnable tasks, whose type is T.
 //
-// Each method has one queue per class, and each queue a FIFO list per lane. The queues that can be served
-// form a round robin, so no method or class starves another, and every operation takes constant time.
+// It decides in two levels. The queues, one per method and class, get equal time, so neither a burst nor slow functions in one hold up
+// another. Within a queue, selectTask chooses among the lanes, each of which is a FIFO list. No cost depends on the number of tasks.
 //
 // Invariants:
 //
 //  1. An entry is in at most one queue.
-//  2. A queue that can be served is in the round robin. One that no longer can is skipped when it is reached.
+//  2. A queue that can be served is in ready. One that no longer can is skipped when it is reached.
 //  3. A task that needs a slot is returned only while its method has a free one, and not after Stop.
 //
 // The state is volatile. It follows from the records, so a rollback needs no undo: the machine queues each
 // task that the transaction has touched again. The zero value is empty.
 type Scheduler[T any] struct {
-	ready list[*queue[T]]
+	ready timeSharing[*queue[T]]
+	// uncharged is the queue of the latest task from Next until ChargeTask, or nil.
+	uncharged *queue[T]
 	// queuedCounts has the number of entries of each class.
 	queuedCounts [classCount]int
 	isStopped    bool
@@ -100,30 +106,46 @@ func (s *Scheduler[T]) Remove(entry *Entry[T]) {
 	}
 }
 
-// Next returns the task to run next, which the caller must Remove. It moves the task's queue to the end of the
-// round robin.
+// Next returns the task to run next, which the caller must Remove. ChargeTask should follow.
 func (s *Scheduler[T]) Next() (task T, found bool) {
-	for s.ready.length > 0 {
-		q := s.ready.first.value
-		s.ready.remove(&q.readyNode)
-		if q.isReady = s.canServe(q); q.isReady {
-			s.ready.push(&q.readyNode)
-			if q.class.needsSlot() {
-				q.method.lastSlotClass = q.class
-			}
-			return q.selectTask(), true
-		}
+	q := s.findNextQueue()
+	if s.uncharged = q; q == nil {
+		return task, false
 	}
-	return task, false
+	s.ready.startTurn()
+	if q.class.needsSlot() {
+		q.method.lastSlotClass = q.class
+	}
+	return q.selectTask(), true
+}
+
+// ChargeTask takes the time for which the latest task from Next has occupied the writer.
+func (s *Scheduler[T]) ChargeTask(duration time.Duration) {
+	if q := s.uncharged; q != nil {
+		s.uncharged = nil
+		s.ready.chargeTurn(&q.share, duration)
+	}
+}
+
+// EstimateNextTask returns the expected duration of the task that Next would find, or 0 if there is none.
+func (s *Scheduler[T]) EstimateNextTask() time.Duration {
+	if q := s.findNextQueue(); q != nil {
+		return q.share.estimate.GetDuration()
+	}
+	return 0
 }
 
 // HasReadyTask reports whether Next would find a task.
-func (s *Scheduler[T]) HasReadyTask() bool {
-	for s.ready.length > 0 && !s.canServe(s.ready.first.value) {
-		s.ready.first.value.isReady = false
-		s.ready.remove(s.ready.first)
+func (s *Scheduler[T]) HasReadyTask() bool { return s.findNextQueue() != nil }
+
+func (s *Scheduler[T]) findNextQueue() *queue[T] {
+	for next := s.ready.getNext(); next != nil; next = s.ready.getNext() {
+		if s.canServe(next.value) {
+			return next.value
+		}
+		s.ready.deactivateNext()
 	}
-	return s.ready.length > 0
+	return nil
 }
 
 // AcquireSlot takes a slot of method, even if none is free.
@@ -153,8 +175,8 @@ func (s *Scheduler[T]) canServe(q *queue[T]) bool {
 }
 
 func (s *Scheduler[T]) markReady(q *queue[T]) {
-	if !q.isReady && s.canServe(q) {
-		q.isReady, q.readyNode.value = true, q
-		s.ready.push(&q.readyNode)
+	if !q.share.isActive() && s.canServe(q) {
+		q.share.value = q
+		s.ready.activate(&q.share)
 	}
 }

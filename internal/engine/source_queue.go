@@ -5,29 +5,43 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/deque"
 )
 
-// maxFIFODelay is the wait up to which a clientQueue is served in order of arrival.
+// maxFIFODelay is the wait up to which a sourceQueue is served in order of arrival.
 const maxFIFODelay = 50 * time.Millisecond
 
-// Source identifies the code that submits a transaction. Waits have the zero Source.
+// Source identifies the function or the method from which an input comes. Waits have the zero Source.
 type Source uintptr
 
 // GetSource returns the Source of all closures of the function literal or declaration of fn.
 func GetSource(fn any) Source { return Source(reflect.ValueOf(fn).Pointer()) }
 
-// clientQueue holds the inputs of classClient. Each has a task that waits for it, so the application bounds their
-// number, and any order is valid.
+// GetMethodSource returns the Source of the inputs that belong to method.
+func GetMethodSource(method base.MethodName) Source {
+	return Source(xxhash.Sum64String(method.Service) + 3*xxhash.Sum64String(method.Name))
+}
+
+func getInputSource(in input) Source {
+	if result, isResult := in.(*deferredResult); isResult {
+		return result.source
+	}
+	return in.(*operation).source
+}
+
+// sourceQueue holds the inputs of one class. If their order matters, only popOldest takes them, and otherwise only pop.
 //
-// Once one has waited for maxFIFODelay, each Source gets a subqueue, and the subqueues get equal time. The delay of an
+// Once pop finds a wait of maxFIFODelay, each Source gets a subqueue, and the subqueues get equal time. The delay of an
 // input then depends on the number of sources, and not on the bursts of other sources. A subqueue that is itself delayed
 // is served from both ends, which count separately, so that later inputs of the same Source pass a burst too.
 //
 // Invariants:
 //   - The inputs in arrivals are newer than those in subqueues.
 //   - No subqueue is empty.
-type clientQueue struct {
+type sourceQueue struct {
 	arrivals  deque.Deque[queuedInput]
 	subqueues []*subqueue
 	length    int
@@ -44,29 +58,37 @@ type subqueue struct {
 	frontTime, backTime time.Duration
 }
 
-func (q *clientQueue) push(in queuedInput) {
+func (q *sourceQueue) push(in queuedInput) {
 	q.length++
 	q.arrivals.PushBack(in)
 }
 
-// getOldestNumber requires a queue that is not empty.
-func (q *clientQueue) getOldestNumber() uint64 {
+// getOldest requires a queue that is not empty.
+func (q *sourceQueue) getOldest() queuedInput {
 	if len(q.subqueues) == 0 {
-		return q.arrivals.Front().number
+		return q.arrivals.Front()
 	}
-	number := q.subqueues[0].inputs.Front().number
+	oldest := q.subqueues[0].inputs.Front()
 	for _, s := range q.subqueues[1:] {
-		number = min(number, s.inputs.Front().number)
+		if s.inputs.Front().number < oldest.number {
+			oldest = s.inputs.Front()
+		}
 	}
-	return number
+	return oldest
+}
+
+// popOldest requires a queue without subqueues.
+func (q *sourceQueue) popOldest() queuedInput {
+	q.length, q.uncharged = q.length-1, nil
+	return q.arrivals.PopFront()
 }
 
 // pop returns an input whose number is at most maxNumber, as that of the oldest must be.
-func (q *clientQueue) pop(now time.Duration, maxNumber uint64) input {
-	q.length--
+func (q *sourceQueue) pop(now time.Duration, maxNumber uint64) input {
 	if len(q.subqueues) == 0 && now-q.arrivals.Front().queuedAt <= maxFIFODelay {
-		return q.arrivals.PopFront().input
+		return q.popOldest().input
 	}
+	q.length--
 	q.distributeArrivals()
 	index, serviceTime := q.chooseEnd(now, maxNumber)
 	q.virtualTime, q.uncharged = *serviceTime, serviceTime
@@ -81,10 +103,10 @@ func (q *clientQueue) pop(now time.Duration, maxNumber uint64) input {
 	return chosen.inputs.PopFront().input
 }
 
-func (q *clientQueue) distributeArrivals() {
+func (q *sourceQueue) distributeArrivals() {
 	for q.arrivals.Len() > 0 {
 		in := q.arrivals.PopFront()
-		source := in.input.(*operation).source
+		source := getInputSource(in.input)
 		index := slices.IndexFunc(q.subqueues, func(s *subqueue) bool { return s.source == source })
 		if index < 0 {
 			index, q.subqueues = len(q.subqueues), append(q.subqueues, &subqueue{source: source})
@@ -94,7 +116,7 @@ func (q *clientQueue) distributeArrivals() {
 }
 
 // chooseEnd returns the eligible end with the least service time, and the index of its subqueue.
-func (q *clientQueue) chooseEnd(now time.Duration, maxNumber uint64) (chosenIndex int, chosenTime *time.Duration) {
+func (q *sourceQueue) chooseEnd(now time.Duration, maxNumber uint64) (chosenIndex int, chosenTime *time.Duration) {
 	for index, s := range q.subqueues {
 		// An end earns no time while it is idle.
 		s.frontTime, s.backTime = max(s.frontTime, q.virtualTime), max(s.backTime, q.virtualTime)
@@ -108,11 +130,10 @@ func (q *clientQueue) chooseEnd(now time.Duration, maxNumber uint64) (chosenInde
 	return chosenIndex, chosenTime
 }
 
-// needsCharge reports whether the duration of the latest popped input affects the order.
-func (q *clientQueue) needsCharge() bool { return q.uncharged != nil }
-
-// chargeDuration takes that duration. A single long transaction counts as at most maxFIFODelay.
-func (q *clientQueue) chargeDuration(duration time.Duration) {
-	*q.uncharged += min(duration, maxFIFODelay)
-	q.uncharged = nil
+// chargeDuration takes the duration of the latest popped input.
+func (q *sourceQueue) chargeDuration(duration time.Duration) {
+	if q.uncharged != nil {
+		*q.uncharged += duration
+		q.uncharged = nil
+	}
 }
