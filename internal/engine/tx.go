@@ -70,7 +70,12 @@ func (u *update) run() error {
 
 // Update runs fn in the next group commit. It serves a request that continues at the next leader.
 func (e *Engine) Update(ctx context.Context, fn TxFunc) error {
-	return e.submitUpdate(ctx, GetSource(fn), fn, requestUpdate)
+	return e.UpdateForRequest(ctx, GetSource(fn), fn)
+}
+
+// UpdateForRequest is Update for a request whose share of the writer is that of source.
+func (e *Engine) UpdateForRequest(ctx context.Context, source Source, fn TxFunc) error {
+	return e.submitUpdate(ctx, source, fn, requestUpdate)
 }
 
 // UpdateFrom is Update for an fn that wraps the application's function of source.

@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/node/forwarding"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 func newForwarder(n *Node) *forwarding.Forwarder {
@@ -49,6 +50,13 @@ func (h forwardingHost) FindQueries(instance string) (forwarding.Kernel, *forwar
 		return known.kernel, &known.kernel.queries
 	}
 	return nil, nil
+}
+
+func (h forwardingHost) ParksWaits(node string) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	m := h.members.byName[node]
+	return m != nil && m.report.DatabaseFormat > record.DecisionFormat
 }
 
 func (h forwardingHost) DrawRandom() uint64 {

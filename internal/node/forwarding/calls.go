@@ -45,7 +45,7 @@ func (f *Forwarder) Submit(ctx context.Context, call *protocol.CallRequest, awai
 	}
 	call.IsAwaitedByRedrive = engine.IsAwaitedByRedrive(ctx, owner)
 	awaitsResult = awaitsResult && f.host.GetLeader(owner).Node != f.options.Node
-	answer, err := f.sendRequest(ctx, request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
+	answer, err := f.sendRequest(ctx, &request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
 	if err == nil {
 		f.RememberOwner(answer.call.ID.Epoch, answer.instance)
 		err = engine.NoteSubmittedCall(ctx, answer.call.ID, answer.instance)
@@ -63,7 +63,7 @@ func (f *Forwarder) Cancel(ctx context.Context, id base.CallID) (base.CancelID, 
 		return base.CancelID{}, err
 	}
 	token := max(f.host.DrawRandom(), record.NoCancelToken+1)
-	answer, err := f.sendRequest(ctx, request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
+	answer, err := f.sendRequest(ctx, &request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
 	return answer.cancelID, err
 }
 
@@ -90,10 +90,10 @@ func (f *Forwarder) WaitForCall(
 
 // FindCompensation is engine.FindCompensation on the instance that made the call submittedID.
 func (f *Forwarder) FindCompensation(ctx context.Context, submittedID, undoneID base.CallID) (base.CallID, base.State, error) {
-	var answer response
+	answer := new(response)
 	owner, err := f.findOwner(ctx, submittedID)
 	if err == nil {
-		answer, err = f.sendRequest(ctx, request{kind: kindFindCompensation, instance: owner, callID: undoneID})
+		answer, err = f.sendRequest(ctx, &request{kind: kindFindCompensation, instance: owner, callID: undoneID})
 	}
 	return answer.call.ID, answer.call.State, err
 }
@@ -107,8 +107,8 @@ func (f *Forwarder) waitForCallByRequest(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
 	owner, err := f.findOwner(ctx, id)
-	for message := (request{kind: kindRead, instance: owner, callID: id, payloads: payloads, condition: condition}); err == nil; {
-		var answer response
+	for message := (&request{kind: kindRead, instance: owner, callID: id, payloads: payloads, condition: condition}); err == nil; {
+		var answer *response
 		if answer, err = f.sendRequest(ctx, message); err == nil && condition.IsSatisfiedBy(answer.call.Summarize()) {
 			return read(&answer.call)
 		}
@@ -133,19 +133,42 @@ func (f *Forwarder) getOwner(epoch base.Epoch) string {
 	return f.owners[epoch]
 }
 
-// findOwner returns the instance that made the call id. For an epoch that is new to it, the node asks all of them at once.
-func (f *Forwarder) findOwner(ctx context.Context, id base.CallID) (owner string, err error) {
-	owner = f.getOwner(id.Epoch)
-	if _, isListed := f.options.GetDirectory().GetInstance(owner); isListed {
+// findOwner returns the instance that made the call id.
+func (f *Forwarder) findOwner(ctx context.Context, id base.CallID) (string, error) {
+	if owner := f.getListedOwner(id.Epoch); owner != "" {
 		return owner, nil
 	}
+	// The first search of a burst answers those that wait for the window.
+	byteCount := max(len(f.options.GetDirectory().ListServiceNames(f.options.Service)), 1) * requestBytes
+	flow, err := f.acquireWindow(ctx, windowKey{kind: kindRead}, flowKey{epoch: id.Epoch}, byteCount)
+	if err != nil {
+		return "", err
+	}
+	defer f.releaseWindow(flow, byteCount)
+	if owner := f.getListedOwner(id.Epoch); owner != "" {
+		return owner, nil
+	}
+	return f.searchOwner(ctx, id)
+}
+
+// getListedOwner returns "" unless the owner of epoch is known and in the directory.
+func (f *Forwarder) getListedOwner(epoch base.Epoch) string {
+	owner := f.getOwner(epoch)
+	if _, isListed := f.options.GetDirectory().GetInstance(owner); !isListed {
+		return ""
+	}
+	return owner
+}
+
+// searchOwner asks all instances at once.
+func (f *Forwarder) searchOwner(ctx context.Context, id base.CallID) (owner string, err error) {
 	searchCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	names, ended := f.options.GetDirectory().ListServiceNames(f.options.Service), f.scheduler.NewSignal()
 	search := &ownerSearch{remainingCount: len(names)}
 	for _, name := range names {
 		f.scheduler.Go(func() {
-			_, err := f.sendRequest(searchCtx, request{kind: kindRead, instance: name, callID: id})
+			_, err := f.sendRequest(searchCtx, &request{kind: kindRead, instance: name, callID: id})
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			if search.addAnswer(name, err) {
@@ -168,7 +191,7 @@ func (f *Forwarder) findOwner(ctx context.Context, id base.CallID) (owner string
 	return owner, nil
 }
 
-// ownerSearch collects the answers of findOwner. Forwarder.mutex guards it.
+// ownerSearch collects the answers of searchOwner. Forwarder.mutex guards it.
 type ownerSearch struct {
 	remainingCount int
 	owner          string
@@ -188,25 +211,25 @@ func (s *ownerSearch) addAnswer(instance string, err error) (isDone bool) {
 }
 
 // executeRequest runs message on this node. An error has CodeMoved if another attempt may succeed.
-func (f *Forwarder) executeRequest(ctx context.Context, message request) (answer response) {
+func (f *Forwarder) executeRequest(ctx context.Context, message *request) *response {
 	switch now := f.scheduler.Now(); {
 	case message.kind == kindClock:
-		return response{clock: processTime{f.options.ProcessID, now.Monotonic}}
+		return &response{clock: processTime{f.options.ProcessID, now.Monotonic}}
 	case message.startTime == processTime{}:
 		message.call.SetSubmitTime(now.Monotonic)
 	case message.startTime.processID != f.options.ProcessID:
-		return response{err: errRerouted}
+		return newFailure(errRerouted)
 	default:
 		message.call.SetSubmitTime(message.startTime.monotonic)
 	}
 	running, kernel := f.host.FindEngine(message.instance)
 	if running == nil {
-		return response{err: errRerouted}
+		return newFailure(errRerouted)
 	}
 	// A new database may replace a lost one, which has the keys and the calls.
-	err := kernel.WaitUntilActive(ctx)
+	answer, err := new(response), kernel.WaitUntilActive(ctx)
 	if err == nil {
-		answer, err = f.executeOnEngine(ctx, running, &message)
+		*answer, err = f.executeOnEngine(ctx, running, message)
 	}
 	if err == nil && message.kind == kindSubmit && message.awaitsResult && answer.instance == "" {
 		f.awaitResult(ctx, running, message.call.Method, &answer.call)

@@ -63,7 +63,7 @@ func (f *Forwarder) getClock(ctx context.Context, instance, target string) (cloc
 func (f *Forwarder) readClock(ctx context.Context, instance, target string) (best clockReading, _ error) {
 	for readCount := range maxClockReadCount {
 		sentAt := f.getTime()
-		answer := f.requests.forward(ctx, request{kind: kindClock, instance: instance}, target)
+		answer := f.requests.forward(ctx, &request{kind: kindClock, instance: instance}, target)
 		if answer.err != nil {
 			return clockReading{}, errRerouted
 		}

@@ -5,9 +5,12 @@
 package forwarding
 
 import (
+	"container/list"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -38,6 +41,8 @@ type Host interface {
 	FindEngine(instance string) (*engine.Engine, Kernel)
 	// FindQueries returns nil unless the node has a kernel of instance.
 	FindQueries(instance string) (Kernel, *QueryRegistry)
+	// ParksWaits reports whether node is known to have a later release than b445def9.
+	ParksWaits(node string) bool
 	DrawRandom() uint64
 	// Err returns why the node has stopped, or nil.
 	Err() error
@@ -83,8 +88,11 @@ type Forwarder struct {
 	// mutex guards the remaining fields.
 	mutex             sync.Mutex
 	requests, queries requestTable
-	// routeWaiters are notified when an instance starts or stops anywhere, or the directory changes.
-	routeWaiters []base.Signal
+	windows           map[windowKey]requestWindow
+	waitPools         map[waitPoolKey]*waitPool
+	// waitTaskCount counts the served waits that are not parked.
+	waitTaskCount int
+	routeWaiters  map[string]*routeWaiters
 	// followedInstances holds the arguments of Host.FollowInstance.
 	followedInstances map[string]bool
 	// owners caches the instance of each epoch.
@@ -101,7 +109,8 @@ type Forwarder struct {
 func New(host Host, options Options) *Forwarder {
 	f := &Forwarder{
 		host: host, options: options, scheduler: options.Scheduler, followedInstances: map[string]bool{}, owners: map[base.Epoch]string{},
-		clocks: map[string]clockReading{}, undeclaredHooks: map[base.MethodName]bool{},
+		clocks: map[string]clockReading{}, undeclaredHooks: map[base.MethodName]bool{}, windows: map[windowKey]requestWindow{},
+		waitPools: map[waitPoolKey]*waitPool{}, routeWaiters: map[string]*routeWaiters{},
 	}
 	f.requests, f.queries = newRequestTable(f, options.RequestNetwork), newQueryTable(f)
 	return f
@@ -122,7 +131,7 @@ func (f *Forwarder) NoteClose() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isClosed = true
-	f.wakeRouteWaiters()
+	f.wakeRouteWaiters(true)
 	f.requests.wakePending()
 	f.queries.wakePending()
 }
@@ -131,7 +140,7 @@ func (f *Forwarder) NoteClose() {
 func (f *Forwarder) NoteLeaderChange() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.wakeRouteWaiters()
+	f.wakeRouteWaiters(false)
 	f.requests.wakePending()
 }
 
@@ -139,7 +148,7 @@ func (f *Forwarder) NoteLeaderChange() {
 func (f *Forwarder) NoteDirectoryChange() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.wakeRouteWaiters()
+	f.wakeRouteWaiters(true)
 }
 
 func (f *Forwarder) getTime() time.Duration { return f.scheduler.Now().Monotonic }
@@ -154,31 +163,54 @@ func (f *Forwarder) followInstance(instance string) {
 	}
 }
 
-func (f *Forwarder) wakeRouteWaiters() {
-	for _, signal := range f.routeWaiters {
-		signal.Notify()
-	}
-	f.routeWaiters = nil
+// routeWaiters holds the signals of the requests that wait for another leader of one instance.
+type routeWaiters struct {
+	leader  Leader
+	signals list.List
 }
 
-// waitForRoute calls isSatisfied under the mutex, now and after each change of a leader or the directory, until it returns true.
-func (f *Forwarder) waitForRoute(ctx context.Context, isSatisfied func() bool) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for !isSatisfied() {
-		if f.isClosed {
-			return ErrClosed
-		}
-		signal := f.scheduler.NewSignal()
-		f.routeWaiters = append(f.routeWaiters, signal)
-		if err := f.waitUnlocked(ctx, signal); err != nil {
-			if index := slices.Index(f.routeWaiters, signal); index >= 0 {
-				f.routeWaiters = slices.Delete(f.routeWaiters, index, index+1)
+// wakeRouteWaiters wakes those whose leader has changed, or all.
+func (f *Forwarder) wakeRouteWaiters(wakesAll bool) {
+	for _, instance := range slices.Sorted(maps.Keys(f.routeWaiters)) {
+		if waiters := f.routeWaiters[instance]; wakesAll || waiters.leader != f.host.GetLeader(instance) {
+			delete(f.routeWaiters, instance)
+			for signal := range iterateList[base.Signal](&waiters.signals) {
+				signal.Notify()
 			}
-			return err
 		}
 	}
-	return nil
+}
+
+func iterateList[T any](values *list.List) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for element := values.Front(); element != nil && yield(element.Value.(T)); {
+			element = element.Next()
+		}
+	}
+}
+
+// waitForRoute returns the leader of instance once that satisfies isSatisfied, which it calls under the mutex, now and after each
+// change of that leader or the directory.
+func (f *Forwarder) waitForRoute(ctx context.Context, instance string, isSatisfied func(Leader) bool) (Leader, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for {
+		leader := f.host.GetLeader(instance)
+		switch {
+		case isSatisfied(leader):
+			return leader, nil
+		case f.isClosed:
+			return leader, ErrClosed
+		case f.routeWaiters[instance] == nil:
+			f.routeWaiters[instance] = &routeWaiters{leader: leader}
+		}
+		signals, signal := &f.routeWaiters[instance].signals, f.scheduler.NewSignal()
+		element := signals.PushBack(signal)
+		if err := f.waitUnlocked(ctx, signal); err != nil {
+			signals.Remove(element)
+			return leader, err
+		}
+	}
 }
 
 // waitUnlocked releases the mutex while it waits for signal.

@@ -145,7 +145,7 @@ func (f *Forwarder) Query(ctx context.Context, name base.MethodName, routingKey 
 		if message.instance, err = f.findKeyOwner(name.Service, routingKey); err != nil {
 			return nil, err
 		}
-		answer := f.queries.forward(ctx, message, message.instance)
+		answer := f.queries.forward(ctx, &message, message.instance)
 		if base.GetCode(answer.err) != base.CodeMoved {
 			if answer.err == nil || ctx.Err() == nil {
 				return answer.call.Response.Data, answer.getQueryError()
@@ -198,26 +198,26 @@ func (f *Forwarder) findKeyOwner(service, routingKey string) (string, error) {
 }
 
 // answerQuery serves a request of a node of callerService. Its error has CodeMoved only if another attempt may succeed.
-func (f *Forwarder) answerQuery(ctx context.Context, callerService string, message request) response {
+func (f *Forwarder) answerQuery(ctx context.Context, callerService string, message *request) *response {
 	name := message.call.Method
 	kernel, registry := f.host.FindQueries(message.instance)
 	query, isStarted := registry.findQuery(name)
 	switch {
 	case message.kind != kindQuery:
-		return response{err: base.Errorf(base.CodePermissionDenied, "a request of kind %d is no query", message.kind)}
+		return newFailure(base.Errorf(base.CodePermissionDenied, "a request of kind %d is no query", message.kind))
 	case !isStarted:
-		return response{err: base.Errorf(base.CodeMoved, "its kernel has not started on node %s", f.options.Node)}
+		return newFailure(base.Errorf(base.CodeMoved, "its kernel has not started on node %s", f.options.Node))
 	case query == nil:
-		return response{err: base.Errorf(base.CodeUnknownMethod, "instance %s has no handler for query %s", message.instance, name)}
+		return newFailure(base.Errorf(base.CodeUnknownMethod, "instance %s has no handler for query %s", message.instance, name))
 	case query.policy.RestrictsCallers && !slices.Contains(query.policy.AllowedCallers, callerService):
-		return response{err: base.Errorf(base.CodePermissionDenied, "query %s does not allow service %s", name, callerService)}
+		return newFailure(base.Errorf(base.CodePermissionDenied, "query %s does not allow service %s", name, callerService))
 	}
-	var answer response
+	answer := new(response)
 	if message.queryDepth > 0 {
 		ctx = database.WithQueryDepth(ctx, min(int(message.queryDepth), maxQueryDepth))
 	}
 	info := base.CallInfo{Method: name.String(), Function: "Query", Caller: callerService, Metadata: message.call.Metadata}
-	answer.call.Response.Data, answer.err = f.runQuery(ctx, kernel, query, &message, info)
+	answer.call.Response.Data, answer.err = f.runQuery(ctx, kernel, query, message, info)
 	_, answer.isApplicationError = errors.AsType[applicationError](answer.err)
 	return answer
 }

@@ -33,32 +33,27 @@ var storageFaultCodes = []base.Code{base.CodeDiskFull, base.CodeStorageFailed, b
 // sendRequest executes message wherever its instance runs, and repeats that across failovers until ctx ends. It returns CodeMoved only
 // with isForFormerOwner. Otherwise, once an attempt may have committed, its error is that of ctx, or has CodeCommitUnknown or one of
 // conclusiveCodes.
-func (f *Forwarder) sendRequest(ctx context.Context, message request) (response, error) {
+func (f *Forwarder) sendRequest(ctx context.Context, message *request) (*response, error) {
 	startTime, mayHaveCommitted := f.getTime(), false
 	for {
-		target, err := f.waitForTarget(ctx, &message)
+		target, err := f.waitForTarget(ctx, message)
 		if err != nil {
-			return response{}, convertRequestError(ctx, err, mayHaveCommitted)
+			return new(response), convertRequestError(ctx, err, mayHaveCommitted)
 		}
 		if !target.IsReady && message.kind != kindSubmit {
-			return response{}, newRemovalError(message.instance)
+			return new(response), newRemovalError(message.instance)
 		}
 		if !target.IsReady {
-			if err := f.waitForKeyOwner(ctx, &message, target); err != nil {
-				return response{}, err
+			if err := f.waitForKeyOwner(ctx, message, target); err != nil {
+				return new(response), err
 			}
 			continue
 		}
-		var answer response
-		switch {
-		case target.Node == f.options.Node:
-			local := message
-			local.startTime = processTime{f.options.ProcessID, startTime}
-			answer = f.requests.executeLocally(ctx, local)
-		case message.kind == kindSubmit:
-			answer = f.forwardSubmit(ctx, message, target.Node, startTime)
-		default:
-			answer = f.requests.forwardInWindow(ctx, message, target.Node)
+		var answer *response
+		if message.kind == kindSubmit {
+			answer = f.sendSubmission(ctx, *message, target.Node, startTime)
+		} else {
+			answer = f.executeInWindow(ctx, message, target.Node)
 		}
 		if answer.lacksKey && message.isForFormerOwner {
 			return answer, nil
@@ -91,15 +86,11 @@ func convertRequestError(ctx context.Context, err error, mayHaveCommitted bool) 
 
 // waitForTarget returns the node that runs the instance of message. For a kindSubmit whose instance runs nowhere, and for an
 // instance that was removed, it returns a target that is not ready.
-func (f *Forwarder) waitForTarget(ctx context.Context, message *request) (target Leader, err error) {
+func (f *Forwarder) waitForTarget(ctx context.Context, message *request) (Leader, error) {
 	f.followInstance(message.instance)
-	err = f.waitForRoute(ctx, func() bool {
-		if target = f.host.GetLeader(message.instance); !target.IsReady || f.isClosed {
-			return !f.isClosed && (message.kind == kindSubmit || f.isInstanceRemoved(message.instance))
-		}
-		return true
+	return f.waitForRoute(ctx, message.instance, func(target Leader) bool {
+		return !f.isClosed && (target.IsReady || message.kind == kindSubmit || f.isInstanceRemoved(message.instance))
 	})
-	return target, err
 }
 
 // waitForKeyOwner waits up to keyOwnerTimeout for a leader other than previous. It fails for a former owner that has none.
@@ -126,19 +117,22 @@ func newRemovalError(instance string) error {
 func (f *Forwarder) waitForOtherLeader(ctx context.Context, instance string, previous Leader, timeout time.Duration) (hasChanged bool) {
 	ctx, cancel := base.WithTimeout(ctx, f.scheduler, timeout)
 	defer cancel()
-	return f.waitForRoute(ctx, func() bool { return f.host.GetLeader(instance) != previous }) == nil
+	_, err := f.waitForRoute(ctx, instance, func(current Leader) bool { return current != previous })
+	return err == nil
 }
 
-// forwardSubmit adds what target cannot know to message: when the application made the request.
-func (f *Forwarder) forwardSubmit(ctx context.Context, message request, target string, startTime time.Duration) response {
-	if message.call.HasTimeout() {
+// sendSubmission adds what target cannot know to a copy of message: when the application made the request.
+func (f *Forwarder) sendSubmission(ctx context.Context, message request, target string, startTime time.Duration) *response {
+	if target == f.options.Node {
+		message.startTime = processTime{f.options.ProcessID, startTime}
+	} else if message.call.HasTimeout() {
 		clock, err := f.getClock(ctx, message.instance, target)
 		if err != nil {
-			return response{err: err}
+			return newFailure(err)
 		}
 		message.startTime = clock.convertTime(startTime)
 	}
-	answer := f.requests.forwardInWindow(ctx, message, target)
+	answer := f.executeInWindow(ctx, &message, target)
 	if base.GetCode(answer.err) == base.CodeMoved { // target may have restarted.
 		f.forgetClock(target)
 	}

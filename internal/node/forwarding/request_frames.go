@@ -77,6 +77,16 @@ type response struct {
 	wasResent bool
 }
 
+// isWait reports whether r is a kindRead that can last as long as its call.
+func (r *request) isWait() bool {
+	return r.kind == kindRead && (r.condition.Kind != record.WaitForRevision || r.condition.MinRevision > 0)
+}
+
+// newFailure is not inlined, which would add a response to the stack frames of the tasks that wait.
+//
+//go:noinline
+func newFailure(err error) *response { return &response{err: err} }
+
 // requestSuffix ends a request unless it is zero.
 type requestSuffix struct {
 	isCompensation, requiresResultHook bool

@@ -6,35 +6,51 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 const (
-	// maxForwardedBytes bounds the memory that the requests of one window occupy at the leader, apart from one more.
+	// maxForwardedBytes bounds the memory that the requests of one flow occupy at the leader, apart from one more.
 	maxForwardedBytes = 64 << 20
-	// submitOverheadBytes is about what the leader needs for a submission besides its payload, and waitBytes for a wait.
-	submitOverheadBytes = 32 << 10
-	waitBytes           = 8 << 10
+	// requestBytes is about what the leader needs for a forwarded request besides its payload, and taskBytes for a local one or a wait.
+	requestBytes = 32 << 10
+	taskBytes    = 8 << 10
 	// payloadFactor is about what the leader needs per byte of a payload: the frame, its copies until the commit, and their garbage.
 	payloadFactor = 4
+	// maxOpenCancels bounds a window of cancels. They form one flow, so a later cancel waits for those in the leader's queue.
+	maxOpenCancels = 512
 	// waitTimeSlice is how long a wait stays in a full window. The handler that would end it can depend on a wait that is not admitted.
 	waitTimeSlice = 4 * time.Second
 )
 
-// windowKey gives the waits for calls and each kind of request their own window. A submission can wait for a former owner,
-// and must not delay a cancel. Its repetitions must not delay a new submission either.
+// windowKey gives each kind of request its own window. A submission can wait for a former owner, and must not delay a cancel. Its
+// repetitions must not delay a new submission either.
 type windowKey struct {
+	// instance is empty for the searches of findOwner.
 	instance         string
 	kind             requestKind
 	isWait           bool
 	isRepeatedSubmit bool
 }
 
-// requestWindow admits the forwarded requests for one instance in order of arrival. Forwarder.mutex guards it.
-type requestWindow struct {
+// flowKey has the method of a submission, the name of a signal, or the epoch of a search.
+type flowKey struct {
+	method base.MethodName
+	epoch  base.Epoch
+}
+
+// requestWindow bounds the open requests of one kind for one instance. Its flows get equal parts of maxForwardedBytes, and each at
+// least one request, so a burst in one never delays another. Forwarder.mutex guards it.
+type requestWindow map[flowKey]*requestFlow
+
+// requestFlow exists while it has an admitted request.
+type requestFlow struct {
+	key       flowKey
+	window    requestWindow
 	usedBytes int
-	// waiters holds each *windowWaiter that is not admitted. It is empty while usedBytes is below maxForwardedBytes.
-	waiters list.List
+	// waiters holds each *windowWaiter that is not admitted. It is served from both ends, so that a request that follows a burst does
+	// not wait for it.
+	waiters          list.List
+	admitsNewestNext bool
 }
 
 type windowWaiter struct {
@@ -43,54 +59,96 @@ type windowWaiter struct {
 	isAdmitted bool
 }
 
-func (w *requestWindow) admitWaiters() {
-	for w.waiters.Len() > 0 && w.usedBytes < maxForwardedBytes {
-		waiter, _ := w.waiters.Remove(w.waiters.Front()).(*windowWaiter)
-		w.usedBytes += waiter.byteCount
-		if waiter.isAdmitted = true; waiter.signal != nil {
-			waiter.signal.Notify()
+func (f *requestFlow) hasCapacity() bool {
+	return f.usedBytes == 0 || f.usedBytes < maxForwardedBytes/len(f.window)
+}
+
+// acquireWindow waits until a flow admits byteCount. Unless it returns the error of ctx, releaseWindow must follow.
+func (f *Forwarder) acquireWindow(ctx context.Context, window windowKey, key flowKey, byteCount int) (*requestFlow, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	flow := f.getFlow(window, key)
+	if flow.waiters.Len() == 0 && flow.hasCapacity() {
+		flow.usedBytes += byteCount
+		return flow, nil
+	}
+	waiter := &windowWaiter{byteCount: byteCount, signal: f.scheduler.NewSignal()}
+	element := flow.waiters.PushBack(waiter)
+	if err := f.waitUnlocked(ctx, waiter.signal); !waiter.isAdmitted {
+		flow.waiters.Remove(element)
+		return nil, err
+	} else if err != nil {
+		flow.release(byteCount)
+		return nil, err
+	}
+	return flow, nil
+}
+
+func (f *Forwarder) getFlow(window windowKey, key flowKey) *requestFlow {
+	if f.windows[window] == nil {
+		f.windows[window] = requestWindow{}
+	}
+	flows := f.windows[window]
+	if flows[key] == nil {
+		flows[key] = &requestFlow{key: key, window: flows}
+	}
+	return flows[key]
+}
+
+func (f *Forwarder) releaseWindow(flow *requestFlow, byteCount int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	flow.release(byteCount)
+}
+
+func (f *requestFlow) release(byteCount int) {
+	for f.usedBytes -= byteCount; f.waiters.Len() > 0 && f.hasCapacity(); f.admitsNewestNext = !f.admitsNewestNext {
+		next := f.waiters.Front()
+		if f.admitsNewestNext {
+			next = f.waiters.Back()
 		}
+		waiter, _ := f.waiters.Remove(next).(*windowWaiter)
+		f.usedBytes, waiter.isAdmitted = f.usedBytes+waiter.byteCount, true
+		waiter.signal.Notify()
+	}
+	if f.usedBytes == 0 {
+		delete(f.window, f.key)
 	}
 }
 
-// forwardInWindow is forward for a request that waits while its window is full. A lookup at a former owner does
-// not, since the submission that needs it already occupies a window, and two instances can be each other's former owners.
-func (t *requestTable) forwardInWindow(ctx context.Context, message request, target string) response {
-	if message.isForFormerOwner {
-		return t.forward(ctx, message, target)
+// getWindowBytes returns how much of its window message occupies, or 0 if it needs none.
+//
+// A lookup at a former owner needs none, since the submission that causes it already occupies a window, and two instances can be each
+// other's former owners. Neither does a wait, except at release b445def9, which gives each a task.
+func (f *Forwarder) getWindowBytes(message *request, target string) int {
+	switch isLocal := target == f.options.Node; {
+	case message.isForFormerOwner, isLocal && message.kind == kindRead, message.isWait() && f.host.ParksWaits(target):
+		return 0
+	case message.kind == kindCancel:
+		return maxForwardedBytes / maxOpenCancels
+	case isLocal || message.isWait():
+		return taskBytes
+	default:
+		return requestBytes + payloadFactor*len(message.call.Payload)
 	}
-	f, waiter := t.forwarder, &windowWaiter{byteCount: submitOverheadBytes + payloadFactor*len(message.call.Payload)}
-	isLookup := message.condition.Kind == record.WaitForRevision && message.condition.MinRevision == 0
-	key := windowKey{message.instance, message.kind, message.kind == kindRead && !isLookup, message.kind == kindSubmit && message.isRepeated}
-	if key.isWait {
-		waiter.byteCount = waitBytes
-	}
-	f.mutex.Lock()
-	window := t.windows[key]
-	if window == nil {
-		window = new(requestWindow)
-		t.windows[key] = window
-	}
-	element := window.waiters.PushBack(waiter)
-	if window.admitWaiters(); !waiter.isAdmitted {
-		waiter.signal = f.scheduler.NewSignal()
-	}
-	f.mutex.Unlock()
-	defer func() {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		if window.waiters.Remove(element); waiter.isAdmitted {
-			window.usedBytes -= waiter.byteCount
-			window.admitWaiters()
+}
+
+// executeInWindow executes one attempt of message at target, once its window admits it.
+func (f *Forwarder) executeInWindow(ctx context.Context, message *request, target string) *response {
+	var preemptingFlow *requestFlow
+	if byteCount := f.getWindowBytes(message, target); byteCount > 0 {
+		key := windowKey{message.instance, message.kind, message.isWait(), message.kind == kindSubmit && message.isRepeated}
+		flow, err := f.acquireWindow(ctx, key, flowKey{method: message.call.Method}, byteCount)
+		if err != nil {
+			return newFailure(err)
 		}
-	}()
-	if waiter.signal != nil {
-		if err := waiter.signal.Wait(ctx); err != nil {
-			return response{err: err}
+		defer f.releaseWindow(flow, byteCount)
+		if key.isWait {
+			preemptingFlow = flow
 		}
 	}
-	if key.isWait {
-		return t.forwardPreemptibly(ctx, message, target, window)
+	if target == f.options.Node {
+		return f.requests.executeLocally(ctx, message)
 	}
-	return t.forward(ctx, message, target)
+	return f.requests.forwardPreemptibly(ctx, message, target, preemptingFlow)
 }

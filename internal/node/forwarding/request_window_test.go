@@ -11,13 +11,24 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
+// remoteHost has its instances at the node "leader".
+type remoteHost struct{ Host }
+
+func (remoteHost) GetLeader(string) Leader { return Leader{Node: "leader", IsReady: true} }
+
+func (remoteHost) ParksWaits(string) bool { return true }
+
+func newConnectedForwarder() (*Forwarder, *congestedConn) {
+	f, conn := New(remoteHost{}, Options{Scheduler: base.NewSystemScheduler()}), &congestedConn{frames: make(chan []byte, 1024)}
+	f.requests.conns["leader"] = conn
+	return f, conn
+}
+
 func TestSubmissionWaitsWhileWindowOfItsInstanceIsFull(t *testing.T) {
-	table := newRequestTable(&Forwarder{scheduler: base.NewSystemScheduler()}, nil)
-	conn := &congestedConn{frames: make(chan []byte, 1024)}
-	table.conns["leader"], table.hasLeft = conn, func(string, string) bool { return false }
+	f, conn := newConnectedForwarder()
 	forwardSubmit := func(ctx context.Context, instance, key string, payloadBytes int) {
 		call := protocol.CallRequest{IdempotencyKey: key, Payload: make([]byte, payloadBytes)}
-		table.forwardInWindow(ctx, request{kind: kindSubmit, instance: instance, call: call}, "leader")
+		f.executeInWindow(ctx, &request{kind: kindSubmit, instance: instance, call: call}, "leader")
 	}
 	receiveKey := func() string {
 		for {
@@ -45,16 +56,14 @@ func TestSubmissionWaitsWhileWindowOfItsInstanceIsFull(t *testing.T) {
 }
 
 func TestFullSubmissionWindowDelaysNoOtherRequestKind(t *testing.T) {
-	table := newRequestTable(&Forwarder{scheduler: base.NewSystemScheduler()}, nil)
-	conn := &congestedConn{frames: make(chan []byte, 1024)}
-	table.conns["leader"], table.hasLeft = conn, func(string, string) bool { return false }
+	f, conn := newConnectedForwarder()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	submission := request{kind: kindSubmit, call: protocol.CallRequest{Payload: make([]byte, maxForwardedBytes/2/payloadFactor)}}
 	repetition := submission
 	repetition.isRepeated = true
 	for _, message := range []request{repetition, repetition, submission, submission, {kind: kindCancel}, {kind: kindRead}, {kind: kindSignal}} {
-		go table.forwardInWindow(ctx, message, "leader")
+		go f.executeInWindow(ctx, &message, "leader")
 		for isSent := false; !isSent; {
 			select {
 			case frame := <-conn.frames:

@@ -1,7 +1,10 @@
 package forwarding
 
 import (
+	"cmp"
+	"container/list"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -21,7 +24,7 @@ type requestTable struct {
 	forwarder *Forwarder
 	network   base.Network
 	// execute serves a request of peer.
-	execute func(ctx context.Context, peer string, message request) response
+	execute func(ctx context.Context, peer string, message *request) *response
 	// hasLeft reports, under the mutex, whether an instance no longer runs at target.
 	hasLeft func(instance, target string) bool
 	// closesOnMove says that a connection serves one instance, so that it is dialed again once that has moved.
@@ -30,107 +33,145 @@ type requestTable struct {
 	noteSilence func(target string)
 	// conns holds the outbound connection to each node, which is nil during its dial.
 	conns map[string]base.Conn
-	// pending holds the requests that wait for an answer, and served the ones that this node executes.
-	pending map[uint64]*pendingRequest
-	served  map[servedKey]context.CancelFunc
-	lastID  uint64
+	// pending holds the requests that wait for an answer, and pendingByRoute lists them in order. A list can be empty.
+	pending        map[uint64]*pendingRequest
+	pendingByRoute map[route]*list.List
+	// served holds the requests that this node executes, by their connection and id.
+	served map[base.Conn]map[uint64]servedRequest
+	lastID uint64
 	// waitingResponses has a signal for each response that waits for its connection, and waitingBytes their total size.
 	waitingResponses map[base.Conn][]base.Signal
 	waitingBytes     int
-	windows          map[windowKey]*requestWindow
 }
 
+// route is an instance, and the node to which a request for it was sent.
+type route struct{ instance, target string }
+
 type pendingRequest struct {
-	target string
-	frame  []byte
-	signal base.Signal
+	route
+
+	id      uint64
+	element *list.Element
+	frame   []byte
+	signal  base.Signal
 	// answer is set by the response, or by the end of the connection.
 	answer *response
 	// isProbed says that a probe has been sent since the frame, and wasResent that the frame was sent again.
 	isProbed, wasResent bool
 }
 
-type servedKey struct {
-	conn base.Conn
-	id   uint64
+// servedRequest is a parkedWait or a servedTask.
+type servedRequest interface {
+	// cancel requires the mutex.
+	cancel()
 }
+
+type servedTask context.CancelFunc
+
+func (t servedTask) cancel() { t() }
 
 func newRequestTable(f *Forwarder, network base.Network) requestTable {
 	return requestTable{
-		execute:     func(ctx context.Context, _ string, message request) response { return f.executeRequest(ctx, message) },
+		execute:     func(ctx context.Context, _ string, message *request) *response { return f.executeRequest(ctx, message) },
 		hasLeft:     func(instance, target string) bool { return f.host.GetLeader(instance).Node != target },
 		noteSilence: func(string) {},
 		forwarder:   f, network: network, conns: map[string]base.Conn{},
-		pending: map[uint64]*pendingRequest{}, served: map[servedKey]context.CancelFunc{},
+		pending: map[uint64]*pendingRequest{}, pendingByRoute: map[route]*list.List{}, served: map[base.Conn]map[uint64]servedRequest{},
 		waitingResponses: map[base.Conn][]base.Signal{},
-		windows:          map[windowKey]*requestWindow{},
 	}
 }
 
 // forward sends message to target, and returns its answer, or errRerouted once the instance has left that node.
-func (t *requestTable) forward(ctx context.Context, message request, target string) response {
+func (t *requestTable) forward(ctx context.Context, message *request, target string) *response {
 	return t.forwardPreemptibly(ctx, message, target, nil)
 }
 
-// forwardPreemptibly also returns errRerouted after waitTimeSlice while other requests wait for window, which may be nil.
-func (t *requestTable) forwardPreemptibly(ctx context.Context, message request, target string, window *requestWindow) response {
+// forwardPreemptibly also returns errRerouted after waitTimeSlice while other requests wait for flow, which may be nil.
+func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request, target string, flow *requestFlow) *response {
 	f := t.forwarder
-	pending := &pendingRequest{target: target, signal: f.scheduler.NewSignal()}
+	pending := &pendingRequest{route: route{message.instance, target}, signal: f.scheduler.NewSignal()}
 	f.mutex.Lock()
-	t.lastID++
-	message.id = t.lastID
-	pending.frame, t.pending[message.id] = message.encode(), pending
+	t.addPending(pending)
+	message.id = pending.id
+	pending.frame = message.encode()
 	f.mutex.Unlock()
-	defer t.endRequest(message.id, pending)
+	defer t.endRequest(pending)
 
 	sliceEnd := f.getTime() + waitTimeSlice
 	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
 		f.mutex.Lock()
 		answer, now := pending.answer, f.getTime()
-		isPreempted := window != nil && now >= sliceEnd && window.waiters.Len() > 0
+		isPreempted := flow != nil && now >= sliceEnd && flow.waiters.Len() > 0
 		if answer == nil && (isPreempted || f.isClosed || t.hasLeft(message.instance, target)) {
-			answer = &response{err: errRerouted}
+			answer = newFailure(errRerouted)
 		}
 		var conn base.Conn
 		frame, wasResent := pending.frame, pending.wasResent
 		if answer == nil && now >= resendTime {
 			if conn = t.findOrDial(target); resendTime != 0 {
 				t.noteSilence(target)
-				frame, pending.isProbed = (&request{id: message.id, kind: kindProbe, instance: message.instance}).encode(), true
+				frame, pending.isProbed = encodeBareRequest(kindProbe, pending.id, message.instance), true
 			}
 			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
 		}
 		f.mutex.Unlock()
 		if answer != nil {
 			answer.wasResent = wasResent
-			return *answer
+			return answer
 		}
 		if conn != nil {
 			conn.Send(frame)
 		}
 		delay := resendTime - now
-		if window != nil {
+		if flow != nil {
 			delay = min(delay, waitTimeSlice)
 		}
 		if err := base.WaitWithTimeout(ctx, f.scheduler, pending.signal, delay); err != nil {
-			return response{err: err}
+			return newFailure(err)
 		}
 		base.EnsurePreemption(f.scheduler)
 	}
 }
 
-// wakePending makes each pending request check whether its instance has moved.
-func (t *requestTable) wakePending() {
-	for _, pending := range t.listPending() {
-		pending.signal.Notify()
+// encodeBareRequest is not inlined, for the same reason as newFailure.
+//
+//go:noinline
+func encodeBareRequest(kind requestKind, id uint64, instance string) []byte {
+	return (&request{id: id, kind: kind, instance: instance}).encode()
+}
+
+// addPending gives pending its id. endRequest must follow.
+func (t *requestTable) addPending(pending *pendingRequest) {
+	if t.pendingByRoute[pending.route] == nil {
+		t.pendingByRoute[pending.route] = list.New()
+	}
+	t.lastID++
+	pending.id, pending.element, t.pending[t.lastID] = t.lastID, t.pendingByRoute[pending.route].PushBack(pending), pending
+}
+
+// iteratePending yields the requests of the selected routes in a deterministic order. Those of other routes cost no time.
+func (t *requestTable) iteratePending(isSelected func(route) bool) iter.Seq[*pendingRequest] {
+	maps.DeleteFunc(t.pendingByRoute, func(_ route, requests *list.List) bool { return requests.Len() == 0 })
+	routes := slices.DeleteFunc(slices.Collect(maps.Keys(t.pendingByRoute)), func(r route) bool { return !isSelected(r) })
+	slices.SortFunc(routes, func(a, b route) int {
+		return cmp.Or(cmp.Compare(a.instance, b.instance), cmp.Compare(a.target, b.target))
+	})
+	return func(yield func(*pendingRequest) bool) {
+		for _, selected := range routes {
+			for pending := range iterateList[*pendingRequest](t.pendingByRoute[selected]) {
+				if !yield(pending) {
+					return
+				}
+			}
+		}
 	}
 }
 
-func (t *requestTable) listPending() (pending []*pendingRequest) {
-	for _, id := range slices.Sorted(maps.Keys(t.pending)) {
-		pending = append(pending, t.pending[id])
+// wakePending wakes the requests whose instance has moved, or all once the node has closed.
+func (t *requestTable) wakePending() {
+	for pending := range t.iteratePending(func(r route) bool { return t.forwarder.isClosed || t.hasLeft(r.instance, r.target) }) {
+		pending.signal.Notify()
 	}
-	return pending
 }
 
 // findOrDial returns the connection to target, or nil. HandleOpen then sends the pending requests.
@@ -143,12 +184,13 @@ func (t *requestTable) findOrDial(target string) base.Conn {
 	return conn
 }
 
-func (t *requestTable) endRequest(id uint64, pending *pendingRequest) {
+func (t *requestTable) endRequest(pending *pendingRequest) {
 	t.forwarder.mutex.Lock()
 	defer t.forwarder.mutex.Unlock()
-	delete(t.pending, id)
+	delete(t.pending, pending.id)
+	t.pendingByRoute[pending.route].Remove(pending.element)
 	if conn := t.conns[pending.target]; conn != nil && pending.answer == nil {
-		conn.Send((&request{id: id, kind: kindAbandon}).encode())
+		conn.Send(encodeBareRequest(kindAbandon, pending.id, ""))
 	}
 }
 
@@ -159,10 +201,8 @@ func (t *requestTable) HandleOpen(conn base.Conn) {
 		return
 	}
 	t.conns[conn.Peer()] = conn
-	for _, pending := range t.listPending() {
-		if pending.target == conn.Peer() {
-			conn.Send(pending.frame)
-		}
+	for pending := range t.iteratePending(func(r route) bool { return r.target == conn.Peer() }) {
+		conn.Send(pending.frame)
 	}
 }
 
@@ -170,9 +210,10 @@ func (t *requestTable) HandleDialError(peer string, err error) {
 	t.forwarder.mutex.Lock()
 	defer t.forwarder.mutex.Unlock()
 	delete(t.conns, peer)
-	for _, pending := range t.listPending() {
-		if pending.target == peer && pending.answer == nil {
-			pending.answer = &response{err: base.Errorf(base.CodeMoved, "%w", err)}
+	failure := base.Errorf(base.CodeMoved, "%w", err)
+	for pending := range t.iteratePending(func(r route) bool { return r.target == peer }) {
+		if pending.answer == nil {
+			pending.answer = newFailure(failure)
 			pending.signal.Notify()
 		}
 	}
@@ -185,11 +226,12 @@ func (t *requestTable) HandleClose(conn base.Conn, err error) {
 	}
 	t.forwarder.mutex.Lock()
 	defer t.forwarder.mutex.Unlock()
-	for key, cancel := range t.served {
-		if key.conn == conn {
-			cancel()
-		}
+	served := t.served[conn]
+	for _, id := range slices.Sorted(maps.Keys(served)) {
+		served[id].cancel()
 	}
+	delete(t.served, conn)
+	maps.DeleteFunc(t.forwarder.waitPools, func(key waitPoolKey, _ *waitPool) bool { return key.conn == conn })
 }
 
 func (t *requestTable) HandleFrame(conn base.Conn, frame []byte) {
@@ -233,29 +275,45 @@ func (t *requestTable) receiveRequest(conn base.Conn, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	f, key := t.forwarder, servedKey{conn, message.id}
+	f := t.forwarder
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if cancel := t.served[key]; cancel != nil || message.kind == kindAbandon {
-		if cancel != nil && message.kind == kindAbandon {
-			cancel()
-		}
-		return nil
+	if t.served[conn] == nil {
+		t.served[conn] = map[uint64]servedRequest{}
 	}
-	if message.kind == kindProbe {
+	// A connection for queries may come from any service, and answerQuery refuses its other requests.
+	served, isWait := t.served[conn], message.isWait() && t == &f.requests
+	switch current := served[message.id]; {
+	case current != nil && message.kind == kindAbandon:
+		current.cancel()
+	case current != nil || message.kind == kindAbandon:
+	case message.kind == kindProbe:
 		conn.Send((&response{err: errUnknownProbe}).encode(message.id))
-		return nil
+	case isWait && f.waitTaskCount >= f.getWaitTaskLimit():
+		served[message.id] = f.parkWait(conn, &message)
+	default:
+		served[message.id] = t.startTask(conn, message, isWait)
 	}
+	return nil
+}
+
+// startTask serves message. It requires the mutex.
+func (t *requestTable) startTask(conn base.Conn, message request, isWait bool) servedTask {
+	f := t.forwarder
 	ctx, cancel := context.WithCancel(f.options.Lifetime)
-	t.served[key] = cancel
+	if isWait {
+		f.waitTaskCount++
+	}
 	f.scheduler.Go(func() {
-		if answer := t.execute(ctx, conn.Peer(), message); ctx.Err() == nil {
-			t.sendResponse(ctx, conn, &message, &answer)
+		if answer := t.execute(ctx, conn.Peer(), &message); ctx.Err() == nil {
+			t.sendResponse(ctx, conn, &message, answer)
 		}
 		cancel()
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		delete(t.served, key)
+		if delete(t.served[conn], message.id); isWait {
+			f.waitTaskCount--
+		}
 	})
-	return nil
+	return servedTask(cancel)
 }

@@ -23,7 +23,7 @@ func (f *Forwarder) SendSignal(ctx context.Context, signal *protocol.SignalReque
 	if err != nil {
 		return err
 	}
-	_, err = f.sendRequest(ctx, request{kind: kindSignal, instance: owner, callID: signal.Call, signalSender: sender, call: protocol.CallRequest{
+	_, err = f.sendRequest(ctx, &request{kind: kindSignal, instance: owner, callID: signal.Call, signalSender: sender, call: protocol.CallRequest{
 		Method: base.MethodName{Name: signal.Name}, Payload: signal.Payload, TrailerBytes: signal.TrailerBytes, IdempotencyKey: signal.IdempotencyKey,
 	}})
 	return err
@@ -35,7 +35,7 @@ func executeSignal(ctx context.Context, running *engine.Engine, message *request
 	if err := base.ValidateName("signal", call.Method.Name); err != nil {
 		return err
 	}
-	return running.Update(ctx, func(_ context.Context, tx *engine.Tx) error {
+	return running.UpdateForRequest(ctx, engine.GetMethodSource(call.Method), func(_ context.Context, tx *engine.Tx) error {
 		return tx.SendSignal(&protocol.SignalRequest{
 			Signal: wire.Signal{Name: call.Method.Name, Payload: call.Payload},
 			Call:   message.callID, TrailerBytes: call.TrailerBytes, IdempotencyKey: call.IdempotencyKey, Sender: message.signalSender,

@@ -20,7 +20,7 @@ func (f *Forwarder) executeSubmit(ctx context.Context, running *engine.Engine, m
 			isAccepted   bool
 			formerOwners []record.FormerOwner
 		}
-		err := running.Update(ctx, func(_ context.Context, tx *engine.Tx) (err error) {
+		err := running.UpdateForRequest(ctx, engine.GetMethodSource(message.call.Method), func(_ context.Context, tx *engine.Tx) (err error) {
 			if result.isAccepted, result.formerOwners = tx.CheckSubmission(&message.call, askedOwners); result.isAccepted {
 				result.id, err = tx.CallWithoutInterceptor(&message.call)
 			}
@@ -51,11 +51,11 @@ func (f *Forwarder) executeSubmit(ctx context.Context, running *engine.Engine, m
 // askFormerOwners returns the answer of the one of owners that has the idempotency key of message, or a response with lacksKey.
 func (f *Forwarder) askFormerOwners(ctx context.Context, message *request, owners []record.FormerOwner) (response, error) {
 	for _, owner := range owners {
-		answer, err := f.sendRequest(ctx, request{kind: kindSubmit, instance: owner.Instance, call: message.call, isForFormerOwner: true})
+		answer, err := f.sendRequest(ctx, &request{kind: kindSubmit, instance: owner.Instance, call: message.call, isForFormerOwner: true})
 		switch {
 		case answer.lacksKey:
 		case err == nil || base.GetCode(err) == base.CodeIdempotencyConflict:
-			return answer, err
+			return *answer, err
 		default:
 			return response{}, base.Errorf(base.CodeMoved, "instance %s, which owned the shard of the idempotency key before, has not answered: %s",
 				owner.Instance, err.Error())

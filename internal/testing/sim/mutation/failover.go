@@ -6,8 +6,8 @@ var failoverMutations = []mutation{
 		`!e.isReplicated()`, `true`},
 	{"older_build_runs_migrated_instance", "protocol", "RaiseSchemaVersion",
 		`version > m.meta.SchemaVersion`, `false`},
-	{"submission_runs_where_it_arrives", "node", "Submit",
-		`directory.GetShard(call.IdempotencyKey)`, `directory.GetShard(n.options.Self.Name)`},
+	{"submission_runs_where_it_arrives", "node/forwarding", "Submit",
+		`directory.GetShard(call.IdempotencyKey)`, `directory.GetShard(f.options.Node)`},
 	{"isolated_leader_keeps_its_instances", "node", "checkLinks",
 		`len(h.brokenLinks) == 0`, `true`},
 }
