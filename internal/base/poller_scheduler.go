@@ -71,7 +71,7 @@ func (s *pollerScheduler) close() {
 func (s *pollerScheduler) Sleep(duration time.Duration) {
 	if duration > 0 {
 		elapsed := s.NewSignal()
-		(&pollerAlarm{scheduler: s, callback: elapsed.Notify, isInline: true, index: notPending}).Reset(duration)
+		NewSignalAlarm(s, elapsed).Reset(duration)
 		_ = elapsed.Wait(context.Background()) // The context cannot end.
 	}
 }
@@ -79,6 +79,16 @@ func (s *pollerScheduler) Sleep(duration time.Duration) {
 func (s *pollerScheduler) AfterFunc(delay time.Duration, callback func()) Alarm {
 	alarm := &pollerAlarm{scheduler: s, callback: callback, index: notPending}
 	alarm.Reset(delay)
+	return alarm
+}
+
+// NewSignalAlarm returns a stopped alarm that notifies signal. Unlike one of Scheduler.AfterFunc, its expiry need not start a goroutine.
+func NewSignalAlarm(scheduler Scheduler, signal Signal) Alarm {
+	if s, isPoller := scheduler.(*pollerScheduler); isPoller {
+		return &pollerAlarm{scheduler: s, callback: signal.Notify, isInline: true, index: notPending}
+	}
+	alarm := scheduler.AfterFunc(time.Hour, signal.Notify)
+	alarm.Stop()
 	return alarm
 }
 

@@ -226,9 +226,7 @@ func (e *Engine) listAttempts() []*Run {
 
 func (e *Engine) closeResources() error {
 	err := e.options.Network.Close()
-	if e.alarm != nil {
-		e.alarm.Stop()
-	}
+	e.alarm.Stop()
 	if e.restartProof != nil {
 		err = errors.Join(err, e.restartProof.Close())
 		e.restartProof = nil

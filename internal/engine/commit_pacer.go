@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// minCommitInterval is the shortest interval that is worth the wake-up at its end.
+	minCommitInterval = time.Millisecond
+	// The interval is the geometric mean of the commits' queueing time and intervalScale: 9 ms for 1 ms, and 18 ms for 4. It is at least
+	// minIntervalGain times that time, which takes over where a host is overloaded.
+	intervalScale   = 80 * time.Millisecond
+	minIntervalGain = 3
+	// minQueueingTime is the shortest one that counts.
+	minQueueingTime = 200 * time.Microsecond
+	// The share of that interval which applies grows from 0 to 1 between these utilizations of the cores.
+	minPacedUtilization, fullyPacedUtilization = 0.6, 0.9
+	// intervalTimeConstant is the time in which the interval moves to its target. A call waits for several commits, so an interval
+	// that followed each burst of slow commits would multiply that burst in the tail of the latency.
+	intervalTimeConstant = 500 * time.Millisecond
+	// minHitRate is the share of holds that must gain an input for pacing to continue.
+	minHitRate = 0.15
+	// While the hit rate is lower, two holds are at least probeCommitCount commits and minProbeGap apart. The
+	// gap protects clients that wait for each commit, which reach that many commits within milliseconds.
+	probeCommitCount = 32
+	minProbeGap      = 300 * time.Millisecond
+	// smoothingFactor is the inverse weight of a new sample in a moving average.
+	smoothingFactor = 16
+	// fastestCommitDecay is the number of commits in which the fastest one grows by a factor of e, so
+	// that a disk that has become permanently slower does not count as contended.
+	fastestCommitDecay = 4096
+)
+
+// commitPacer chooses the minimum interval between the starts of two batches that commit (journal/commit-pacing.md).
+//
+// Group commit adapts to a writer that is busy, but not to cores that several mostly idle writers saturate. An interval replaces many
+// small commits by fewer, which shortens the cores' queues. It requires both a high utilization and commits that take much longer than
+// the fastest one: the first alone may be work of a lower priority, and the second alone the disk's variance. There is none either if
+// holding a batch gains no inputs, as when clients wait for each commit before they submit the next.
+type commitPacer struct {
+	maxInterval       time.Duration
+	getCPUUtilization func(now time.Duration) float64
+
+	fastestCommit time.Duration
+	// meanCommit, meanBatchSize and hitRate are moving averages.
+	meanCommit    time.Duration
+	meanBatchSize float64
+	hitRate       float64
+	// interval is the moving average of computeTarget until committedAt, the end of the latest commit.
+	interval, committedAt time.Duration
+	// nextBatchAt is the earliest start of the next batch that may write, or 0.
+	nextBatchAt time.Duration
+	// unheldCount counts the commits since the latest hold, and nextProbeAt is minProbeGap after it.
+	unheldCount int
+	nextProbeAt time.Duration
+}
+
+// commitTiming describes a commit from start to end, of batchSize inputs and jobs whose work began at batchStart.
+type commitTiming struct {
+	batchStart, start, end time.Duration
+	batchSize              int
+}
+
+// recordCommit sets nextBatchAt.
+func (p *commitPacer) recordCommit(commit commitTiming) {
+	duration := commit.end - commit.start
+	p.fastestCommit += p.fastestCommit / fastestCommitDecay
+	if p.fastestCommit == 0 || duration < p.fastestCommit {
+		p.fastestCommit = duration
+	}
+	duration = min(duration, 2*(p.meanCommit+p.fastestCommit)) // A single stall or large transaction must not start pacing.
+	p.meanCommit += (duration - p.meanCommit) / smoothingFactor
+	p.meanBatchSize += (float64(commit.batchSize) - p.meanBatchSize) / smoothingFactor
+
+	weight := min(float64(commit.end-p.committedAt)/float64(intervalTimeConstant), 1)
+	p.interval += time.Duration(weight * float64(p.computeTarget(commit.end)-p.interval))
+	p.committedAt, p.nextBatchAt = commit.end, 0
+	p.unheldCount++
+	isProbeDue := p.unheldCount >= probeCommitCount && commit.end >= p.nextProbeAt
+	if p.interval >= minCommitInterval && (p.hitRate >= minHitRate || isProbeDue) {
+		p.nextBatchAt = commit.batchStart + p.interval
+	}
+}
+
+// computeTarget returns the interval that the latest commits and the utilization call for.
+func (p *commitPacer) computeTarget(now time.Duration) time.Duration {
+	queueingTime := p.meanCommit - 2*p.fastestCommit
+	if queueingTime < minQueueingTime { // The utilization is costly to read.
+		return 0
+	}
+	share := (p.getCPUUtilization(now) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
+	interval := max(math.Sqrt(float64(queueingTime)*float64(intervalScale)), float64(minIntervalGain*queueingTime))
+	return min(time.Duration(min(max(share, 0), 1)*interval), p.maxInterval)
+}
+
+// recordHold takes the inputs that have waited until nextBatchAt. Only one in the second half of the hold is a hit: clients that the
+// previous commit released all arrive early. A short hold proves nothing.
+func (p *commitPacer) recordHold(held arrivals) {
+	start := max(held.first, p.committedAt)
+	if p.nextBatchAt-start < p.interval/3 {
+		return
+	}
+	p.unheldCount, p.nextProbeAt = 0, p.nextBatchAt+minProbeGap
+	p.hitRate -= p.hitRate / smoothingFactor
+	if held.last > (start+p.nextBatchAt)/2 {
+		p.hitRate += 1.0 / smoothingFactor
+	}
+}
