@@ -49,6 +49,9 @@ func (k *Kernel) searchCalls(ctx context.Context, search *engine.CallSearch) ite
 	return func(yield func(Status, error) bool) {
 		var cursor, lastCommit base.RecordID
 		err := search.Terms.Validate()
+		if err == nil {
+			err = k.engine.View(ctx, func(_ context.Context, tx *engine.Tx) error { return tx.ConfirmMatches(search) })
+		}
 		for isFirst := true; err == nil && (isFirst || cursor != 0); isFirst = false {
 			var calls []engine.Call
 			after := cursor

@@ -29,6 +29,8 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 	response, err := e.executeJob(job)
 	e.running.job = jobKey{}
 	switch storeErr := e.store.Err(); {
+	case storeErr == nil && isUnconfirmedRead(err):
+		e.machine.PostponeUnconfirmedJob(job)
 	case storeErr == nil:
 		e.machine.FinishJob(job, response, err)
 	case database.IsAbortedByFunction(storeErr) && key.kind == protocol.ShortHandler && e.mayRestOnUncommittedWork(storeErr):

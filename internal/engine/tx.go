@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -33,6 +34,10 @@ type Tx struct {
 	ended    atomic.Bool
 	// callCount and callBytes sum the calls, signals and timers of the function.
 	callCount, callBytes int
+	// deferredOutcomes are those that the snapshot of a View may lack.
+	deferredOutcomes protocol.DeferredOutcomes
+	// nestedUnconfirmed is protocol.Draft.Unconfirmed for a View inside the function.
+	nestedUnconfirmed atomic.Pointer[protocol.UnconfirmedCallError]
 }
 
 // update is the operation of Update.
@@ -89,9 +94,20 @@ func (e *Engine) Migrate(ctx context.Context, fn TxFunc) error {
 }
 
 func (e *Engine) submitUpdate(ctx context.Context, source Source, fn TxFunc, kind updateKind) error {
-	if err := CheckOutsideTransaction(ctx); err != nil {
-		return err
+	err := CheckOutsideTransaction(ctx)
+	for runCount := 1; err == nil; runCount++ {
+		unconfirmed := e.executeUpdate(ctx, source, fn, kind)
+		if !isUnconfirmedRead(unconfirmed) {
+			return unconfirmed
+		}
+		if err = e.delayRerun(ctx, runCount); err != nil {
+			err = fmt.Errorf("%w; %s", err, unconfirmed.Error())
+		}
 	}
+	return err
+}
+
+func (e *Engine) executeUpdate(ctx context.Context, source Source, fn TxFunc, kind updateKind) error {
 	u := updatePool.Get()
 	u.change, u.class, u.source, u.engine, u.ctx, u.fn = u.run, classClient, source, e, ctx, fn
 	u.mayDetach, u.mayMove, u.isMigration, u.startsBatch = true, kind == requestUpdate, kind == migrationUpdate, kind == migrationUpdate
@@ -127,6 +143,9 @@ func (e *Engine) runTx(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 	run := func(sqlTx *database.Tx) error {
 		tx.sql = sqlTx
 		functionErr = e.invokeOnWriter(tx, fn)
+		if unconfirmed := tx.findUnconfirmedRead(); unconfirmed != nil {
+			functionErr = unconfirmed
+		}
 		return functionErr
 	}
 	if tx.isMigration {
@@ -154,9 +173,10 @@ func (e *Engine) invoke(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 func (e *Engine) View(ctx context.Context, fn TxFunc) error {
 	depth := countEnclosingFunctions(ctx)
 	view := func() error {
+		deferredOutcomes := e.machine.GetEarlyResults().ListDeferred()
 		return e.db.View(database.WithSnapshotDepth(ctx, depth), func(sqlTx *database.Tx) (err error) {
 			markViewStack(func() {
-				tx := &Tx{engine: e, sql: sqlTx, readOnly: true}
+				tx := &Tx{engine: e, sql: sqlTx, readOnly: true, deferredOutcomes: deferredOutcomes}
 				tx.context = txContext{Context: database.WithSnapshotDepth(ctx, depth+1), tx: tx}
 				err = e.invoke(&tx.context, tx, fn)
 			})
@@ -270,7 +290,17 @@ func (tx *Tx) ReadCall(id base.CallID, payloads Payloads) (Call, error) {
 	if err := tx.prepareUse(id, readUse); err != nil {
 		return Call{}, err
 	}
-	return tx.readCall(id, payloads)
+	call, err := tx.readCall(id, payloads)
+	switch {
+	case err != nil || !call.AllowsEarlyResult || base.AllowsUnconfirmedStatus(tx.context.Context):
+	case !tx.readOnly:
+		if err := tx.engine.machine.CheckConfirmed(tx.draft, &call.CallRecord); err != nil {
+			return Call{}, err
+		}
+	case tx.isUnconfirmedInSnapshot(&call.CallRecord):
+		return tx.waitForConfirmedCall(id, payloads)
+	}
+	return call, err
 }
 
 func (tx *Tx) readCall(id base.CallID, payloads Payloads) (call Call, err error) {

@@ -65,12 +65,12 @@ func (d DeferredOutcomes) Contains(id base.CallID) bool {
 	return slices.ContainsFunc(d, func(outcome *deferredOutcome) bool { return outcome.status.CallID == id })
 }
 
-// GetLatestCall returns the call whose outcome is committed last, or zero.
-func (d DeferredOutcomes) GetLatestCall() base.CallID {
-	if len(d) == 0 {
-		return base.CallID{}
+// ListCalls returns the calls of the outcomes.
+func (d DeferredOutcomes) ListCalls() (ids []base.RecordID) {
+	for _, outcome := range d {
+		ids = append(ids, outcome.status.CallID.Counter)
 	}
-	return d[len(d)-1].status.CallID
+	return ids
 }
 
 // DeferOutcome takes status, which has arrived on conn, if it may be returned before its commit. The machine then applies and

@@ -230,13 +230,20 @@ func (m *Machine) handleEarlyResultTimer() {
 	m.clearOwnMarks(m.now.Monotonic - maxMarkAge)
 }
 
-// ReadConfirmedCall is ReadCall for a function whose result can depend on the state. It records an UnconfirmedCallError in draft.
-func (m *Machine) ReadConfirmedCall(draft *Draft, id base.CallID) (record.CallRecord, error) {
+// CheckConfirmed must pass before the result of the function of draft can depend on the state of call. It sets Draft.Unconfirmed.
+func (m *Machine) CheckConfirmed(draft *Draft, call *record.CallRecord) error {
+	if !m.early.table.IsUnconfirmed(call) {
+		return nil
+	}
+	m.events[eventUnconfirmedRead]++
+	draft.Unconfirmed = &UnconfirmedCallError{ID: call.ID}
+	return draft.Unconfirmed
+}
+
+func (m *Machine) readConfirmedCall(draft *Draft, id base.CallID) (record.CallRecord, error) {
 	call, err := m.ReadCall(draft, id)
-	if err == nil && m.early.table.IsUnconfirmed(&call) {
-		m.events[eventUnconfirmedRead]++
-		draft.Unconfirmed = &UnconfirmedCallError{ID: id}
-		return record.CallRecord{}, draft.Unconfirmed
+	if err == nil {
+		err = m.CheckConfirmed(draft, &call)
 	}
 	return call, err
 }

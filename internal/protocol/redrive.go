@@ -27,7 +27,7 @@ type RedriveRequest struct {
 
 // DraftRedrive adds the re-drive of a call to draft, unless it has one. It returns the id of either.
 func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.CallID, payloadBytes int, _ error) {
-	failed, err := m.ReadConfirmedCall(draft, request.ID)
+	failed, err := m.readConfirmedCall(draft, request.ID)
 	if err != nil || !failed.RedrivenAs.IsZero() {
 		return failed.RedrivenAs, 0, err
 	}

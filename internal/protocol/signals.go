@@ -69,7 +69,7 @@ func (m *Machine) draftNewSignal(draft *Draft, request *SignalRequest) error {
 		return err
 	}
 	id := request.Call
-	switch stored, err := m.ReadConfirmedCall(draft, id); {
+	switch stored, err := m.readConfirmedCall(draft, id); {
 	case err != nil:
 		return err
 	case stored.Method.IsTimer():
