@@ -37,11 +37,13 @@ type RecoveryReport = base.RecoveryReport
 
 // RecoveryEntry is one call in a [RecoveryReport]. Its fields are:
 //
-//	CallID CallID
-//	Method string // "SERVICE.NAME" or "timer:NAME"
-//	Caller string
-//	Callee string // "" if it is not known
-//	State  State
+//	CallID     CallID
+//	Method     string // "SERVICE.NAME" or "timer:NAME"
+//	Caller     string
+//	Callee     string // "" if it is not known
+//	State      State
+//	RoutingKey string            // for a lost call, known only if its caller has an archive
+//	Labels     map[string]string // the same
 type RecoveryEntry = base.RecoveryEntry
 
 // UnreachablePeer is a peer whose records a [RecoveryReport] lacks. Its fields are:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,28 +14,43 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/servicewide"
 )
 
+var errRestoreInterrupted = newExitError(exitFailure, "the restore was interrupted; repeat the command")
+
 type restoreFlags struct {
 	archiveFlags
-	at, outputDirectory, mergedFile string
-	allowsEarlier                   bool
+	at, outputDirectory, mergedFile    string
+	allowsEarlier, isInPlace, isForced bool
+	wait                               time.Duration
 }
 
 func newRestoreCommand(c *cli) *cobra.Command {
 	var flags restoreFlags
 	command := &cobra.Command{
-		Use:   "restore -s SERVICE [--at TIME] [--to DIRECTORY | --merge FILE]",
+		Use:   "restore -s SERVICE [--at TIME] [--to DIRECTORY | --merge FILE | --in-place]",
 		Short: "Restore a service's databases from its archive",
 		Long: `Write the state of each instance at a time to DIRECTORY/INSTANCE.db, which is an ordinary SQLite file and a backup.
 That reads only the archive, so the service keeps running. "callkernel repair" returns rows from the files.
 
+With --in-place, the running nodes restore each instance that has lost all its replicas, from their own archive or from
+backups in their data directories. The command recovers those instances, and reports each lost or doubtful call.
+Start all nodes first, on empty disks and with the lock of the service.
+
 TIME is 2027-01-10T14:05:00+01:00, "2027-01-10 14:05" in this machine's zone, or an age such as 10m.`,
 		Example: `  callkernel restore -s booking --archive /mnt/archive --at 2027-01-10T14:05:00Z --to before-delete
-  callkernel restore -s booking --archive s3://backups/callkernel --merge booking.db`,
+  callkernel restore -s booking --archive s3://backups/callkernel --merge booking.db
+  callkernel restore -s booking --in-place --json > report.json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
 			at, err := parseRestoreTime(flags.at, time.Now())
-			if err != nil {
+			switch {
+			case err != nil:
 				return err
+			case flags.isInPlace && slices.ContainsFunc([]string{"archive", "archive-key", "id"}, command.Flags().Changed):
+				return newExitError(exitUsage, "with --in-place the nodes read their own NodeConfig.Archive, so omit --archive, --archive-key and --id")
+			case flags.isInPlace:
+				return c.runChange(func(ctx context.Context, s *session, _ []string) error { return flags.restoreInPlace(ctx, s, at) })(command, args)
+			case flags.isForced || command.Flags().Changed("wait"):
+				return newExitError(exitUsage, "--force and --wait apply only to --in-place")
 			}
 			return flags.restoreFiles(command.Context(), c, at)
 		},
@@ -44,7 +60,10 @@ TIME is 2027-01-10T14:05:00+01:00, "2027-01-10 14:05" in this machine's zone, or
 	command.Flags().StringVar(&flags.outputDirectory, "to", "", "write the files to `DIRECTORY`; default: SERVICE-TIME")
 	command.Flags().StringVar(&flags.mergedFile, "merge", "", "write the rows of all instances to one `FILE`, with the name of each")
 	command.Flags().BoolVar(&flags.allowsEarlier, "allow-earlier", false, "accept the latest earlier state of an instance whose archive lacks TIME")
-	command.MarkFlagsMutuallyExclusive("to", "merge")
+	command.Flags().BoolVar(&flags.isInPlace, "in-place", false, "restore and recover the lost instances on the service's running nodes")
+	command.Flags().BoolVar(&flags.isForced, "force", false, "with --in-place, recover even if no other service answers")
+	command.Flags().DurationVar(&flags.wait, "wait", time.Minute, "with --in-place, how long to wait for the nodes and for each instance")
+	command.MarkFlagsMutuallyExclusive("to", "merge", "in-place")
 	return command
 }
 
@@ -98,7 +117,7 @@ func (f *restoreFlags) restoreFiles(ctx context.Context, c *cli, at time.Time) e
 		files, err = restore.WriteDirectory(ctx, cmp.Or(f.outputDirectory, defaultDirectory))
 	}
 	if stopProgress(); ctx.Err() != nil && err != nil {
-		return newExitError(exitFailure, "the restore was interrupted; repeat the command")
+		return errRestoreInterrupted
 	} else if err != nil {
 		return err
 	}

@@ -55,6 +55,7 @@ type NodeController interface {
 	InitService(ctx context.Context, request InitRequest) (InitResult, error)
 	ConfirmInstance(ctx context.Context, request ConfirmRequest) (struct{}, error)
 	CreateSuccessor(ctx context.Context, request SuccessorRequest) (InitResult, error)
+	RestoreInstance(ctx context.Context, request RestoreRequest) (base.RestoreStatus, error)
 }
 
 // ForceRequest continues an instance that has no majority from the replica of the node that receives it.
@@ -129,8 +130,8 @@ func GroupReplicas(nodes []NodeStatus) map[string][]Replica {
 	return groups
 }
 
-// explainAbsence says why no node runs instance.
-func explainAbsence(instance string, nodes []NodeStatus) string {
+// ExplainAbsence says why no node runs instance.
+func ExplainAbsence(instance string, nodes []NodeStatus) string {
 	if replicas := GroupReplicas(nodes)[instance]; len(replicas) > 0 {
 		switch best := replicas[0]; {
 		case best.Leader != "" && !best.IsLeader():

@@ -171,7 +171,7 @@ func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapsho
 		// Its kernel may not have started.
 		return runner, GroupReplicas(statuses)[instance.Name][0].Problem, nil
 	}
-	if reason = explainAbsence(instance.Name, statuses); namesake != nil {
+	if reason = ExplainAbsence(instance.Name, statuses); namesake != nil {
 		return namesake, reason, nil
 	}
 	if err := explainSilence(statuses); err != nil && reason == "" {

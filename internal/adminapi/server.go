@@ -93,6 +93,7 @@ func (s Server) NewHandler() http.Handler {
 		mux.Handle(initRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.InitService))))
 		mux.Handle(confirmRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.ConfirmInstance))))
 		mux.Handle(successorRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.CreateSuccessor))))
+		mux.Handle(restoreRoute, removeWriteTimeout(s.requireOperator(serveNodeChange(s, s.Node.RestoreInstance))))
 	}
 	if s.IdentifyDataOperator != nil {
 		s.addDataRoutes(mux)

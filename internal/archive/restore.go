@@ -80,7 +80,7 @@ func (r *restoration) writeDatabase(ctx context.Context) error {
 		return err
 	}
 	r.state.Position.Checksum = r.rebuilder.GetChecksum()
-	if err := r.rebuilder.Finish(store.MarkAsCopy); err != nil {
+	if err := r.rebuilder.Finish(store.MarkAsEarlierState); err != nil {
 		return fmt.Errorf("verify the restored database of instance %s: %w", plan.target.Instance, err)
 	}
 	return nil

@@ -58,3 +58,32 @@ type NodeArchiveStats struct {
 	// Gaps is the sum of ArchiveStats.Gaps over all instances that the node has run.
 	Gaps uint64 `json:"gaps"`
 }
+
+// RestoreOptions selects the state to which a lost instance is restored.
+type RestoreOptions struct {
+	// At is the time of the state. The zero time selects the end of the archive.
+	At time.Time `json:"at,omitzero"`
+	// AllowEarlier accepts the latest earlier state if the archive lacks that one.
+	AllowEarlier bool `json:"allow_earlier,omitzero"`
+}
+
+// RestoreState says how far the restore of an instance has come.
+type RestoreState string
+
+// The states. An instance needs no restore while a node has a replica or a restored file of it.
+const (
+	RestoreNotNeeded   RestoreState = "not_needed"
+	RestoreDownloading RestoreState = "downloading"
+	RestoreDownloaded  RestoreState = "downloaded"
+)
+
+// RestoreStatus describes the download of an instance from the archive.
+type RestoreStatus struct {
+	State RestoreState `json:"state"`
+	// Bytes approaches TotalBytes, which is 0 at first.
+	Bytes      int64 `json:"bytes"`
+	TotalBytes int64 `json:"total_bytes"`
+	// RestoredUntil is the time until which a complete download has every commit, and Warning says why that is earlier than requested.
+	RestoredUntil time.Time `json:"restored_until,omitzero"`
+	Warning       string    `json:"warning,omitzero"`
+}

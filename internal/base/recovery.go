@@ -57,6 +57,9 @@ type RecoveryEntry struct {
 	// Callee is empty if it is not known.
 	Callee string `json:"callee"`
 	State  State  `json:"state"`
+	// RoutingKey and Labels are those of the call. A callee knows them only if the caller has an archive.
+	RoutingKey string            `json:"routing_key,omitzero"`
+	Labels     map[string]string `json:"labels,omitzero"`
 }
 
 // UnreachablePeer is a peer whose records a RecoveryReport lacks.

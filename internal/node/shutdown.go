@@ -156,7 +156,7 @@ func (n *Node) releaseResources() error {
 		n.endLifetime()
 	})
 	_ = n.waitUntil(context.Background(), &n.fileTaskWaiters, func() bool { // The context cannot end.
-		return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask
+		return !n.record.isSaving && !n.locks.isSaving && !n.formation.files.hasTask && len(n.downloads.byInstance) == 0
 	})
 	if n.archiver != nil {
 		n.archiver.Close()
