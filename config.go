@@ -164,7 +164,7 @@ func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) 
 		overrideLimit(&limits.CacheBytes, c.CacheBytes, "CacheBytes"),
 		c.Archive.overrideLimits(&limits.Archive),
 	)
-	if environment.AdjustLimits != nil {
+	if limits.SendsCallTags = c.Archive != nil; environment.AdjustLimits != nil {
 		environment.AdjustLimits(&limits)
 	}
 	return limits, err

@@ -16,8 +16,8 @@ type Download struct {
 	// CompleteUntil and Warning are those of the Plan.
 	CompleteUntil time.Time
 	Warning       string
-	// LatestGeneration is that at the end of the archive, or that of the state if the end is unreadable.
-	LatestGeneration uint16
+	// LaterGeneration is that at the end of the archive if a recovery or a successor has followed the state, and otherwise 0.
+	LaterGeneration uint16
 }
 
 // ShareMemory makes the restores of r and other together keep the memory bound of one Reader. It must precede them.
@@ -49,7 +49,7 @@ func (r *Reader) Download(ctx context.Context, target Target, path string, byteC
 	}
 	totalBytes.Store(plan.Bytes)
 	state, err := r.Restore(ctx, plan, path, func(added int64) { byteCount.Add(added) })
-	result := Download{CompleteUntil: plan.CompleteUntil.UTC(), Warning: plan.Warning, LatestGeneration: state.Generation}
+	result := Download{CompleteUntil: plan.CompleteUntil.UTC(), Warning: plan.Warning}
 	if err != nil || target.At.IsZero() {
 		return result, err
 	}
@@ -57,7 +57,10 @@ func (r *Reader) Download(ctx context.Context, target Target, path string, byteC
 	if plan, err = r.PlanRestore(ctx, Target{Instance: target.Instance, AllowsEarlier: true}); err == nil {
 		last, err = plan.client.getSegment(ctx, plan.segments[len(plan.segments)-1].segmentName)
 	}
-	if result.LatestGeneration = max(result.LatestGeneration, last.generation); IsUnreadable(err) {
+	if last.generation > state.Generation {
+		result.LaterGeneration = last.generation
+	}
+	if IsUnreadable(err) {
 		return result, nil // The damage may be why an earlier state is restored.
 	}
 	return result, err

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // A running node restores a lost instance in two steps. DownloadRestore writes a backup beside the instance's file, and changes nothing else.
@@ -24,6 +25,8 @@ const (
 	downloadSuffix = "-download"
 	// downloadRetention is how long a complete download waits for InstallRestore.
 	downloadRetention = time.Hour
+	// generationTimeout bounds each wait of InstallRestore for the record of the service.
+	generationTimeout = 10 * time.Second
 )
 
 // downloadTable has the node's downloads. Node.mutex guards it.
@@ -92,16 +95,20 @@ func (n *Node) DownloadRestore(ctx context.Context, instance string, options bas
 // checkIsLost returns false if a node has a replica or a restored file of instance. It fails if this node cannot tell, or cannot restore it.
 func (n *Node) checkIsLost(instance string) (isLost bool, _ error) {
 	self, lock := n.options.Self.Name, n.getLock()
-	hasFile := func(m *member) bool { return slices.Contains(m.report.RestoredFiles, instance) }
-	switch silent := n.members.listSilentTargets(); {
+	hasCopy := func(m *member) bool {
+		return slices.Contains(slices.Concat(m.report.Held, m.report.RestoredFiles), instance)
+	}
+	switch {
 	case lock == nil:
 		return false, base.Errorf(base.CodeInvalidArgument, "node %s has no lock of service %s; give it the lock file of the lost service, "+
 			`and do not run "callkernel init"`, self, n.options.Self.Service)
 	case !slices.Contains(n.options.GetDirectory().ListServiceNames(lock.Service), instance):
 		return false, base.Errorf(base.CodeInvalidArgument, "service %s has no instance %q", lock.Service, instance)
-	case n.statuses[instance].HasData || n.isHeldElsewhere(instance) || n.hasRestoredFile(instance) ||
-		slices.ContainsFunc(n.members.listResponding(), hasFile):
+	case n.statuses[instance].HasData || n.hasRestoredFile(instance) || slices.ContainsFunc(n.members.listResponding(), hasCopy):
 		return false, nil
+	case !n.members.hasHeardAllNodes():
+		return false, base.Errorf(base.CodeNotReady, "these nodes may have a replica of instance %s, and have not answered node %s: %s. "+
+			"Start them, on empty disks if need be, or remove them from the directory or DNS", instance, self, formatNames(n.members.listSilentTargets()))
 	case n.options.Archive == nil:
 		return false, base.Errorf(base.CodeInvalidArgument, "no node has a replica or a backup of instance %s, and node %s has no NodeConfig.Archive",
 			instance, self)
@@ -109,9 +116,6 @@ func (n *Node) checkIsLost(instance string) (isLost bool, _ error) {
 		return false, base.Errorf(base.CodeInvalidArgument, "instance %s is restored by the node of its name, not by %s", instance, self)
 	case n.isNewInstance(instance):
 		return false, base.Errorf(base.CodeInvalidArgument, "instance %s is being created empty, by init, retire or Development", instance)
-	case len(silent) > 0:
-		return false, base.Errorf(base.CodeNotReady, "these nodes may have a replica of instance %s, and have not answered node %s: %s. "+
-			"Start them, on empty disks if need be, or remove them from the directory or DNS", instance, self, formatNames(silent))
 	}
 	return true, nil
 }
@@ -198,12 +202,13 @@ func (n *Node) InstallRestore(ctx context.Context, instance string) error {
 			state.restored = slices.Sorted(slices.Values(append(slices.Clone(state.restored), instance)))
 		}
 	})
-	// An earlier state than the archive's end can precede a recovery, which the next one must exceed even if no peer remembers it.
-	if err := n.waitUntil(ctx, &n.waiters, func() bool { return n.getDiskID() != 0 }); err != nil {
-		return err
+	if generation := installed.result.LaterGeneration; generation != 0 {
+		// Any node may recover the instance, and no peer may remember that generation. The record has it only past the format gate.
+		n.waitAtMost(ctx, generationTimeout, func() bool { return n.getDiskID() != 0 && n.hasFormat(record.Format8) })
+		n.noteGeneration(instance, instance, generation)
+		n.waitAtMost(ctx, generationTimeout, n.isUnanimous)
 	}
-	n.noteGeneration(instance, instance, installed.result.LatestGeneration)
-	return nil
+	return ctx.Err()
 }
 
 // installDownload never replaces a file.

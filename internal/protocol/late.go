@@ -116,7 +116,8 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 		page.Runs = append(page.Runs, wire.LateResult{
 			ChannelTag: m.computeIncomingTag(m.getChannel(stored.Channel)), Method: stored.Method, Status: buildStatus(stored),
 		})
-		payloadBytes += stored.Response.Size()
+		appendTags(s, page, stored.CallID, stored.Tags)
+		payloadBytes += stored.Response.Size() + len(stored.Tags)
 		if payloadBytes > sessionstate.FrameTargetBytes {
 			page.Next = stored.ID
 			if len(page.Runs) > 1 { // A large response gets a page of its own.
@@ -132,6 +133,7 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 					ChannelTag: binding.ChannelTag, Sequence: binding.Sequence,
 					CallID: stored.ID, Method: stored.Method, State: stored.State, RunID: stored.RunID,
 				})
+				appendTags(s, page, stored.ID, encodeCallTags(stored.GetOptions()))
 			}
 		}
 	}

@@ -41,6 +41,8 @@ type recovery struct {
 	// timeoutTimer ends a phase in which no peer has made progress for Timeout.
 	timeoutTimer, scanTimer timer
 	findings                [findingCount]map[findingKey]base.RecoveryEntry
+	// tags has an entry for each call of a finding.
+	tags map[base.CallID]wire.CallTags
 	divergence
 	earlierLoss
 }
@@ -268,6 +270,7 @@ func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
 			m.addChannelFinding(findingLostEffect, retained.ChannelTag, entry)
 		}
 	}
+	m.recovery.notePageTags(page)
 	m.RestartRecoveryTimeout()
 	m.moveScan(scan, page.Next, page.Next == 0)
 	if !scan.isListed.Get() {

@@ -39,7 +39,7 @@ func (m *Machine) listEarlierIncarnations(p *peer) []base.Incarnation {
 // addChannelFinding is addFinding for a call on the channel with tag.
 func (m *Machine) addChannelFinding(kind finding, tag uint64, entry base.RecoveryEntry) {
 	if m.recovery != nil && (m.isEarlierChannel(entry.Caller, tag) || m.isEarlierChannel(entry.Callee, tag)) {
-		storeFinding(&m.recovery.earlierFindings[kind], entry)
+		m.recovery.storeFinding(&m.recovery.earlierFindings[kind], entry)
 	} else {
 		m.addFinding(kind, entry)
 	}

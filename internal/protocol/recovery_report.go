@@ -43,11 +43,12 @@ func (m *Machine) addFinding(kind finding, entry base.RecoveryEntry) {
 			"call", entry.CallID, "method", entry.Method, "peer", entry.Callee, "state", entry.State)
 	case m.recovery == nil: // Only a recovery has a report.
 	default:
-		storeFinding(&m.recovery.findings[kind], entry)
+		m.recovery.storeFinding(&m.recovery.findings[kind], entry)
 	}
 }
 
-func storeFinding(findings *map[findingKey]base.RecoveryEntry, entry base.RecoveryEntry) {
+func (r *recovery) storeFinding(findings *map[findingKey]base.RecoveryEntry, entry base.RecoveryEntry) {
+	r.noteTags(entry.CallID, "")
 	if *findings == nil {
 		*findings = map[findingKey]base.RecoveryEntry{}
 	}
@@ -73,13 +74,13 @@ func (m *Machine) BuildRecoveryReport() (report base.RecoveryReport, isFinal boo
 	m.findExtraEffects()
 	report = base.RecoveryReport{
 		Instance: m.self.Name, Incarnation: m.meta.Incarnation.String(), Reason: state.reason.Get(),
-		Recovered: sortFindings(state.findings[findingRecovered]), LostEffects: sortFindings(state.findings[findingLostEffect]),
-		LostCalls: sortFindings(state.findings[findingLostCall]), AbandonedRuns: sortFindings(state.findings[findingAbandonedRun]),
-		ExtraEffects: sortFindings(state.findings[findingExtraEffect]), InDoubt: sortFindings(state.findings[findingInDoubt]),
+		Recovered: m.listFindings(state.findings[findingRecovered]), LostEffects: m.listFindings(state.findings[findingLostEffect]),
+		LostCalls: m.listFindings(state.findings[findingLostCall]), AbandonedRuns: m.listFindings(state.findings[findingAbandonedRun]),
+		ExtraEffects: m.listFindings(state.findings[findingExtraEffect]), InDoubt: m.listFindings(state.findings[findingInDoubt]),
 		UnreachablePeers: []base.UnreachablePeer{}, Unaccounted: m.listUnaccountedPeriods(),
-		EarlierLostEffects:  sortFindings(state.earlierFindings[findingLostEffect]),
-		EarlierExtraEffects: sortFindings(state.earlierFindings[findingExtraEffect]),
-		EarlierLostCalls:    sortFindings(state.earlierFindings[findingLostCall]),
+		EarlierLostEffects:  m.listFindings(state.earlierFindings[findingLostEffect]),
+		EarlierExtraEffects: m.listFindings(state.earlierFindings[findingExtraEffect]),
+		EarlierLostCalls:    m.listFindings(state.earlierFindings[findingLostCall]),
 	}
 	for _, scan := range listByKey(state.scans) {
 		if p := scan.peer; m.findScan(p) != nil {

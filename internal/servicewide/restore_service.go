@@ -256,7 +256,7 @@ func (r *ServiceRestore) selectRecoveredInstances(ctx context.Context, installed
 func checkIsActive(ctx context.Context, target adminapi.Target) error {
 	summary, err := target.Inspector.GetSummary(ctx)
 	if err != nil || !summary.Started || summary.Mode != base.ModeActive {
-		return base.Errorf(base.CodeNotReady, "instance %s does not run: %v", target.Name, cmp.Or(err, error(errors.New(string(summary.Mode)))))
+		return base.Errorf(base.CodeNotReady, "instance %s does not run: %v", target.Name, cmp.Or(err, errors.New(string(summary.Mode))))
 	}
 	return nil
 }

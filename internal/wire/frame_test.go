@@ -87,6 +87,9 @@ func newSampleFrame() Frame {
 			&Hello{MinVersion: 5, MaxVersion: 6, From: "a", To: "b", Incarnation: 11, Clock: 7, HasReplicas: true},
 			&Status{Sequence: 9, CallID: id, RunID: 40, Counter: 3, State: base.StateDone, CallerEpoch: 0x2122232425262728},
 			&Refusal{Sequence: 8, Code: base.CodeUnknownCall, CallerEpoch: 0x2122232425262728},
+			&Call{Sequence: 15, CallID: id, Method: method, Terms: &CallTerms{Tags: EncodeCallTags("key", map[string]string{"a": "b"})}},
+			&RecordPage{After: 3, Next: 9, Tags: []TaggedCall{{id, EncodeCallTags("key", nil)}}},
+			&RecordPage{After: 9, Summary: &RecordSummary{CollectedThrough: 2}, Tags: []TaggedCall{{id, EncodeCallTags("key", nil)}}},
 		},
 	}
 }

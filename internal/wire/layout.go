@@ -141,6 +141,8 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(ClockReport)
 	case kindLastRecordPage:
 		return &RecordPage{Summary: &RecordSummary{}}
+	case kindTaggedRecordPage:
+		return &RecordPage{Tags: []TaggedCall{}}
 	case kindRemovalDrain:
 		return &Drain{IsRemoval: true}
 	case kindBatchProbe:

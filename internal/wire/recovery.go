@@ -10,7 +10,10 @@ import (
 // The messages in this file travel on the current channel between two instances, and are about
 // their retired channels.
 
-const kindLastRecordPage messageKind = 63
+const (
+	kindLastRecordPage   messageKind = 63
+	kindTaggedRecordPage messageKind = 91
+)
 
 // LateResult is the Status of a run of a retired channel. The receiver matches it by its CallID.
 //
@@ -41,6 +44,8 @@ type RecordPage struct {
 	Calls       []RetainedCall
 	// Summary is set on the last page.
 	Summary *RecordSummary
+	// Tags is nil unless an element of Runs or Calls has some.
+	Tags []TaggedCall
 }
 
 // RecordSummary lets the receiver count the calls that no RecordPage has listed.
@@ -86,6 +91,9 @@ func (*LateAck) getKind() messageKind       { return kindLateAck }
 func (*RecordQuery) getKind() messageKind   { return kindRecordQuery }
 
 func (m *RecordPage) getKind() messageKind {
+	if m.Tags != nil {
+		return kindTaggedRecordPage
+	}
 	if m.Summary != nil {
 		return kindLastRecordPage
 	}
@@ -113,6 +121,16 @@ func (m *RecordPage) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.Next)
 	binenc.Slice(&c, &m.Runs, func(c *binenc.Coder, run *LateResult) { *c = run.codeFields(*c) })
 	binenc.Slice(&c, &m.Calls, codeRetainedCall)
+	if m.Tags != nil {
+		isLast := m.Summary != nil
+		if c.Bool(&isLast); isLast && c.IsDecoding() {
+			m.Summary = &RecordSummary{}
+		}
+		binenc.Slice(&c, &m.Tags, func(c *binenc.Coder, tagged *TaggedCall) {
+			c.CallID(&tagged.CallID)
+			binenc.String(c, &tagged.Tags)
+		})
+	}
 	if summary := m.Summary; summary != nil {
 		binenc.Uint(&c, &summary.CollectedThrough)
 		binenc.Int(&c, &summary.CollectedUntil)
@@ -160,6 +178,11 @@ func (m *RecordPage) validateFields() error {
 	}
 	for index := range m.Runs {
 		if err := m.Runs[index].validateFields(); err != nil {
+			return err
+		}
+	}
+	for _, tagged := range m.Tags {
+		if err := tagged.Tags.validateLength(); err != nil {
 			return err
 		}
 	}
