@@ -33,6 +33,8 @@ type Layer struct {
 	answerTimeout time.Duration
 	// Frames bypass the mutex while both flags are false.
 	hasFaults, hasUnansweredReplays atomic.Bool
+	// linkDelay is a time.Duration.
+	linkDelay atomic.Int64
 
 	mutex      sync.Mutex
 	random     *rand.Rand
@@ -86,6 +88,7 @@ func (l *Layer) SetPartitioned(peer string, direction Direction, isPartitioned b
 
 // Heal removes all faults and partitions. Delayed and captured messages are still delivered.
 func (l *Layer) Heal() {
+	l.SetRoundTrip(0)
 	l.updateLinks(func() {
 		clear(l.faults)
 		clear(l.partitions)

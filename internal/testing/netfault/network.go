@@ -76,6 +76,7 @@ type connection struct {
 	precedesReplacement atomic.Bool
 	// receiveMutex serializes HandleFrame, which alarms also call, and orders it before HandleClose.
 	receiveMutex sync.Mutex
+	delayQueues  [directionCount]delayQueue
 }
 
 func (c *connection) Send(frame []byte) {
@@ -86,6 +87,12 @@ func (c *connection) Send(frame []byte) {
 func (c *connection) getPeer() string { return *c.peer.Load() }
 
 func (c *connection) transferFrame(direction Direction, data []byte) {
+	if !c.delayFrame(direction, data) {
+		c.applyFaults(direction, data)
+	}
+}
+
+func (c *connection) applyFaults(direction Direction, data []byte) {
 	if !c.isEstablished.Load() {
 		c.trackHandshake(direction, data)
 	}

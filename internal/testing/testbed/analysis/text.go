@@ -75,6 +75,9 @@ func (f *Mobility) writeMobility(output io.Writer) {
 			fmt.Fprintf(output, "            while a majority remained, %.2f s: %s\n", f.FailoverWithMajorityMaxSeconds, f.FailoverWithMajoritySlowest)
 		}
 	}
+	if f.SlowLeaderMaxSeconds > 0 {
+		fmt.Fprintf(output, "slow nodes  kept an instance for up to %.2f s\n", f.SlowLeaderMaxSeconds)
+	}
 	if f.Moves > 0 {
 		fmt.Fprintf(output, "moves       %d, and %d migrations; the busiest node ran %.2f instances more than its share\n",
 			f.Moves, f.Migrations, f.BusiestNodeExcess)

@@ -16,11 +16,13 @@ type faultLayer struct {
 	events []*scenario.Event
 }
 
-// applyEvents makes the events of kind that are active at offset the only faults. setLinks applies one in one direction.
+// applyEvents makes the events of kinds that are active at offset the only faults. setLinks applies one in one direction.
 func (l *faultLayer) applyEvents(
-	events []*scenario.Event, kind scenario.Kind, offset time.Duration, setLinks func(*scenario.Event, netfault.Direction),
+	events []*scenario.Event, kinds []scenario.Kind, offset time.Duration, setLinks func(*scenario.Event, netfault.Direction),
 ) {
-	active := slices.DeleteFunc(slices.Clone(events), func(event *scenario.Event) bool { return event.Kind != kind || !event.IsActive(offset) })
+	active := slices.DeleteFunc(slices.Clone(events), func(event *scenario.Event) bool {
+		return !slices.Contains(kinds, event.Kind) || !event.IsActive(offset)
+	})
 	// Healing and applying the same faults again would let a message through a partition.
 	if slices.Equal(active, l.events) {
 		return
@@ -34,12 +36,17 @@ func (l *faultLayer) applyEvents(
 	}
 }
 
-// applyNetworkFaults applies partitions between nodes, and message faults between instances.
+// applyNetworkFaults applies partitions and slow links between nodes, and message faults between instances.
 func (n *node) applyNetworkFaults(offset time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.faultOffset = max(n.faultOffset, offset)
-	n.partitions.applyEvents(n.events, scenario.Partition, n.faultOffset, func(event *scenario.Event, direction netfault.Direction) {
+	linkKinds := []scenario.Kind{scenario.Partition, scenario.SlowLink}
+	n.partitions.applyEvents(n.events, linkKinds, n.faultOffset, func(event *scenario.Event, direction netfault.Direction) {
+		if event.Kind == scenario.SlowLink {
+			n.partitions.SetRoundTrip(event.RoundTrip)
+			return
+		}
 		for _, peer := range n.manifest.SelectNodes(event.Peers) {
 			// The targets of a partition reach each other.
 			if slices.Contains(event.Nodes, peer) {
@@ -60,7 +67,7 @@ func (n *node) applyNetworkFaults(offset time.Duration) {
 }
 
 func (n *node) applyMessageFaultsLocked(a *activation) {
-	a.messages.applyEvents(n.events, scenario.Network, n.faultOffset, func(event *scenario.Event, direction netfault.Direction) {
+	a.messages.applyEvents(n.events, []scenario.Kind{scenario.Network}, n.faultOffset, func(event *scenario.Event, direction netfault.Direction) {
 		for _, peer := range n.manifest.SelectInstances(event.Peers) {
 			a.messages.SetFaults(peer, direction, event.Messages)
 		}

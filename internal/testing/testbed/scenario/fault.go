@@ -25,6 +25,7 @@ const (
 	PowerLoss      Kind = "power_loss"
 	SlowDisk       Kind = "slow_disk"
 	SlowCPU        Kind = "slow_cpu"
+	SlowLink       Kind = "slow_link"
 	FullDisk       Kind = "full_disk"
 	FailedSync     Kind = "failed_sync"
 	OldSnapshot    Kind = "old_snapshot"
@@ -72,6 +73,7 @@ var kindRules = map[Kind]kindRule{
 	PowerLoss:      {stopsProcess: true, selectsOne: true},
 	SlowDisk:       {selectsOne: true, needsLength: true},
 	SlowCPU:        {selectsOne: true, needsLength: true},
+	SlowLink:       {selectsOne: true, needsLength: true},
 	FullDisk:       {selectsOne: true, needsLength: true},
 	FailedSync:     {stopsProcess: true, selectsOne: true},
 	OldSnapshot:    {stopsProcess: true, selectsOne: true},
@@ -142,6 +144,7 @@ type Fault struct {
 	Messages    netfault.Faults  `yaml:"messages"`
 	Step        time.Duration    `yaml:"step"`
 	SyncDelay   time.Duration    `yaml:"sync_delay"`
+	RoundTrip   time.Duration    `yaml:"round_trip"`
 	Share       float64          `yaml:"share"`
 	SnapshotAge time.Duration    `yaml:"snapshot_age"`
 	InPlace     bool             `yaml:"in_place"`

@@ -80,7 +80,7 @@ func (p *Plan) BuildCapacityPlan(overload Overload) *Plan {
 	}
 	search.Loads[overload.LoadIndex].Schedule = schedule
 	for _, event := range p.Events {
-		slowsDown := event.Kind == SlowCPU || event.Kind == SlowDisk || event.Kind == Network
+		slowsDown := event.Kind == SlowCPU || event.Kind == SlowDisk || event.Kind == SlowLink || event.Kind == Network
 		if slowsDown && event.IsActive(overload.Start) {
 			event.End = search.Duration
 		} else if !event.Kind.DelaysStart() {

@@ -187,6 +187,7 @@ func (v *validator) validateParameters(fault *Fault) {
 		{"messages", fault.Messages != netfault.Faults{}, true, []Kind{Network}},
 		{"step", fault.Step != 0, true, []Kind{ClockStep}},
 		{"sync_delay", fault.SyncDelay != 0, true, []Kind{SlowDisk}},
+		{"round_trip", fault.RoundTrip != 0, true, []Kind{SlowLink}},
 		{"share", fault.Share != 0, true, []Kind{SlowCPU}},
 		{"snapshot_age", fault.SnapshotAge != 0, true, []Kind{OldSnapshot, Rollback, Clone}},
 		{"schema_version", fault.SchemaVersion != 0, fault.Kind == Canary, []Kind{RollingRestart, Canary}},
@@ -205,6 +206,7 @@ func (v *validator) validateParameters(fault *Fault) {
 	v.requireThat(fault.Point == "" || slices.Contains(points, fault.Point), "point", "%q is not one of %v", fault.Point, points)
 	v.requireThat(fault.ListDirections() != nil, "direction", "%q is not one of [both outbound inbound]", fault.Direction)
 	requireRange(v, "sync_delay", fault.SyncDelay, 0, time.Minute)
+	requireRange(v, "round_trip", fault.RoundTrip, 0, time.Minute)
 	if fault.Kind == SlowCPU {
 		requireRange(v, "share", fault.Share, minCPUShare, 1)
 	}
