@@ -189,19 +189,6 @@ func (n *Node) explainMissingMajority(status *replication.Status) string {
 	return status.Problem
 }
 
-// explainBrokenLinks says why the node avoids running instances, or returns "".
-func (n *Node) explainBrokenLinks() string {
-	var peers []string
-	for _, peer := range n.health.brokenLinks {
-		peers = append(peers, peer.Target)
-	}
-	if len(peers) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("The node cannot reach %s, although other nodes can, so those run its instances. Repair the network in both directions.",
-		joinNames(peers))
-}
-
 func joinNames(names []string) string {
 	return strings.Join(slices.Sorted(slices.Values(names)), " and ")
 }

@@ -14,16 +14,11 @@ import (
 // Leadership slowly leaves a host that stays much busier than those of its followers. Each node sends its load to the preferred nodes
 // of the instances that are placed on it. Those alone decide (placement.Balancer) and report their delegates, so all leaders agree.
 //
-// Independent deciders choose the same idle node, so each first reports its choice as a candidate. That node accepts one instance at
-// a time, and the other deciders withdraw once its load says that it is settling (journal/fleet-10x.md).
+// Independent deciders choose the same idle node, so a move needs the service's whole budget. The loads then show every earlier move.
 const (
 	loadInterval = 4 * time.Second
 	// loadTimeout is the age from which a node's load is unknown. It allows for lost frames and a congested sender.
 	loadTimeout = 5 * loadInterval
-	// A takeover has settled takeoverSettleTime after its kernel's start, so that the next load covers only the time since. A node
-	// waits for that until acceptanceTimeout, since the instance may never arrive.
-	takeoverSettleTime = 3 * loadInterval
-	acceptanceTimeout  = time.Minute
 )
 
 // loadFramePrefix precedes the JSON of a placement.Load. Only a node whose report has AcceptsLoads gets such a frame.
@@ -34,10 +29,6 @@ type balancingReport struct {
 	AcceptsLoads bool `json:"accepts_loads,omitempty"`
 	// Delegates names, for instances that prefer the sender, the node that should lead instead.
 	Delegates map[string]string `json:"delegates,omitempty"`
-	// Candidates names, for such instances, the node that should lead next if it accepts.
-	Candidates map[string]string `json:"candidates,omitempty"`
-	// AcceptedInstance is the one that the sender has agreed to take over, until that has settled.
-	AcceptedInstance string `json:"accepted_instance,omitempty"`
 }
 
 // balancing is the state behind the node's balancingReport. Node.mutex guards it.
@@ -45,8 +36,6 @@ type balancing struct {
 	sample                    cpustat.Times
 	sampleTime, nextCheckTime time.Duration
 	balancers                 []placement.Balancer
-	// acceptanceEnd is when AcceptedInstance is cleared.
-	acceptanceEnd time.Duration
 }
 
 // reportedLoad is the latest load that has arrived on a connection.
@@ -73,7 +62,6 @@ func (n *Node) checkBalance() {
 		b.nextCheckTime = now + loadInterval
 		n.updateBalancers(n.exchangeLoads())
 	}
-	n.updateAcceptedInstance()
 	n.updateDelegates()
 }
 
@@ -108,7 +96,7 @@ func (n *Node) measureLoad() (_ placement.Load, isKnown bool) {
 	return placement.Load{
 		CoreCount: sample.CoreCount, IdleShare: float64(sample.Idle-previous.Idle) / elapsed / float64(sample.CoreCount),
 		InstanceCores: float64(sample.Process-previous.Process) / elapsed / float64(max(len(n.running), 1)),
-		PeerCounts:    n.mux.CountInstanceStreams(), IsSettling: n.health.report.AcceptedInstance != "",
+		PeerCounts:    n.mux.CountInstanceStreams(),
 	}, sample.CoreCount == previous.CoreCount
 }
 
@@ -146,32 +134,16 @@ func (n *Node) updateBalancers(loads map[string]placement.Load) {
 	b.balancers = balancers
 }
 
-func (n *Node) updateAcceptedInstance() {
-	b, report, now := &n.health.balancing, &n.health.report, n.getTime()
-	if accepted := n.instances[report.AcceptedInstance]; accepted != nil && accepted.isReady() {
-		b.acceptanceEnd = min(b.acceptanceEnd, now+n.scaleTimeout(takeoverSettleTime))
-	}
-	if now < b.acceptanceEnd {
-		return
-	}
-	report.AcceptedInstance = ""
-	for _, name := range n.listPlacedInstances() {
-		if decider := n.targets.orders[name][0]; n.findHealthReport(decider).Candidates[name] == n.options.Self.Name && n.members.isHeard(decider) {
-			report.AcceptedInstance, b.acceptanceEnd = name, now+n.scaleTimeout(acceptanceTimeout)
-			return
-		}
-	}
-}
-
-// updateDelegates confirms the moves that their candidates have accepted, and reports the state of the balancers.
+// updateDelegates confirms the moves that the budget allows, and reports the state of the balancers.
 func (n *Node) updateDelegates() {
 	report, self := &n.health.report, n.options.Self.Name
-	delegates, candidates := map[string]string{}, map[string]string{}
+	delegates := map[string]string{}
 	for index := range n.health.balancers {
 		balancer := &n.health.balancers[index]
 		name := balancer.Instance
-		if n.findHealthReport(balancer.Candidate).AcceptedInstance == name {
-			balancer.ConfirmMove(n.getTime(), self)
+		if balancer.Candidate != "" && n.health.budget.IsFull(n.getTime()) {
+			balancer.ConfirmMove(self)
+			n.spendMove()
 		}
 		if previous := report.Delegates[name]; balancer.Delegate != previous {
 			n.logger.Info("the load of the hosts changes the preferred leader", "instance", name, "leader", cmp.Or(balancer.Delegate, self),
@@ -180,11 +152,8 @@ func (n *Node) updateDelegates() {
 		if balancer.Delegate != "" {
 			delegates[name] = balancer.Delegate
 		}
-		if balancer.Candidate != "" {
-			candidates[name] = balancer.Candidate
-		}
 	}
-	report.AcceptsLoads, report.Delegates, report.Candidates = true, delegates, candidates
+	report.AcceptsLoads, report.Delegates = true, delegates
 }
 
 // findDelegate returns the node that should lead instance in place of its preferred one, or "".

@@ -146,7 +146,7 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 		conn.Send(t.published)
 		return
 	}
-	if source.receiveLoad(frame, n.getTime()) {
+	if source.receiveLoad(frame, n.getTime()) || n.receiveMove(frame) {
 		return
 	}
 	if err := t.decodeFrame(source, frame); err != nil {

@@ -15,10 +15,13 @@ func (n *Node) GetStats() base.NodeStats {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount}
-	stats.Problem = cmp.Or(n.explainRefusedNodes(), n.explainMembership(), n.explainUnusedFiles(), n.explainBrokenLinks())
+	stats.Problem = cmp.Or(n.explainRefusedNodes(), n.explainMembership(), n.explainUnusedFiles(), n.explainHealth())
 	stats.Membership = n.getMembershipStats()
 	if n.archiver != nil {
 		stats.Archive = new(n.archiver.GetStats())
+	}
+	if stats.Health = n.getHealthStats(); stats.Health.IsSlow { // A slow node can miss the reports that the other problems depend on.
+		stats.Problem = n.explainHealth()
 	}
 	if n.replicas == nil {
 		own := n.getInstance(stats.Node)

@@ -20,8 +20,6 @@ const (
 	returnDelayFactor = 4
 	// A move costs a handshake with each peer of the instance, so that time is added again for each peersPerDelay of them.
 	peersPerDelay = 100
-	// moveInterval is the least time between a move and the start of the next delay.
-	moveInterval = 30 * time.Second
 )
 
 // Load describes the cores that a node may use.
@@ -32,34 +30,26 @@ type Load struct {
 	InstanceCores float64 `json:"instance_cores"`
 	// PeerCounts holds the number of connected peers of each of those instances.
 	PeerCounts map[string]int `json:"peer_counts,omitempty"`
-	// IsSettling says that the node has accepted a takeover whose load the other fields may not show yet.
-	IsSettling bool `json:"is_settling,omitempty"`
 }
 
-// getIdleShareWith returns the idle share that would remain after taking an instance from source. A settling node has no spare capacity.
+// getIdleShareWith returns the idle share that would remain after taking an instance from source.
 func (l Load) getIdleShareWith(source Load) float64 {
-	if l.IsSettling {
-		return 0
-	}
 	return l.IdleShare - source.InstanceCores/float64(max(l.CoreCount, 1))
 }
 
 // Balancer decides, on the preferred node of one instance, whether another of its placed nodes should lead it
 // (journal/saturated-hosts.md). The zero value prefers no other node.
 //
-// Invariants:
-//   - After a move, the new host is expected to be twice as idle as the old one was. An instance that saturates its host by
-//     itself therefore stays, and no move is a reason for the opposite one.
-//   - Two moves are at least moveInterval plus minMoveDelay apart, unless the delegate has stopped reporting its load.
+// After a move, the new host is expected to be twice as idle as the old one was. An instance that saturates its host by
+// itself therefore stays, and no move is a reason for the opposite one.
 type Balancer struct {
 	Instance string
 	// Delegate is the node that should lead instead of the preferred one, or empty.
 	Delegate string
-	// Candidate is the node that should lead next, or empty. Its acceptance leads to ConfirmMove.
+	// Candidate is the node that should lead next, or empty. ConfirmMove follows once the MoveBudget allows it.
 	Candidate string
 	// imbalanceStart is when the present reason for a move began, or 0, and delay is how long it must last.
 	imbalanceStart, delay time.Duration
-	nextImbalanceStart    time.Duration
 }
 
 // Update takes the placed nodes, of which the first is the preferred one, and the recent loads of those that can lead.
@@ -70,7 +60,7 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 	target, delayFactor := b.chooseTarget(nodes, loads)
 	delayFactor *= 1 + float64(loads[b.GetLeader(nodes)].PeerCounts[b.Instance])/peersPerDelay
 	switch b.Candidate = ""; {
-	case target == "" || now < b.nextImbalanceStart:
+	case target == "":
 		b.imbalanceStart = 0
 	case b.imbalanceStart == 0:
 		b.imbalanceStart, b.delay = now, minMoveDelay+time.Duration(random.Int64N(int64(maxMoveDelay-minMoveDelay)))
@@ -82,12 +72,12 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 // GetLeader returns the node that should lead, given the placed nodes with the preferred one first.
 func (b *Balancer) GetLeader(nodes []string) string { return cmp.Or(b.Delegate, nodes[0]) }
 
-// ConfirmMove records that Candidate has accepted the instance.
-func (b *Balancer) ConfirmMove(now time.Duration, preferredNode string) {
+// ConfirmMove makes Candidate the node that should lead.
+func (b *Balancer) ConfirmMove(preferredNode string) {
 	if b.Delegate = b.Candidate; b.Delegate == preferredNode {
 		b.Delegate = ""
 	}
-	b.Candidate, b.imbalanceStart, b.nextImbalanceStart = "", 0, now+moveInterval
+	b.Candidate, b.imbalanceStart = "", 0
 }
 
 // chooseTarget returns "" if the instance should stay.

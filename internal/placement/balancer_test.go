@@ -24,7 +24,7 @@ func runBalancer(seed uint64, instanceCores float64, getIdleShare func(node stri
 			loads[node] = load
 		}
 		if balancer.Update(now, balancedNodes, loads, random); balancer.Candidate != "" {
-			balancer.ConfirmMove(now, "a")
+			balancer.ConfirmMove("a")
 			moveCount++
 		}
 		if leader = balancer.Delegate; leader == "" {

@@ -8,6 +8,8 @@ const (
 	// congestionDecayTicks is the number of ticks in which the estimates fall by a factor of e without new samples.
 	congestionDecayTicks = 64
 	peerDecayTicks       = 32
+	// In baselineDriftTicks, fastestCommit rises by a factor of e, so that a lastingly slower network stops counting as congestion.
+	baselineDriftTicks = 2048
 )
 
 // congestion estimates how overloaded this node's processor, disk and network are. A failover or a snapshot would add to
@@ -33,13 +35,16 @@ func (c *congestion) recordCommit(duration time.Duration) {
 	addSample(&c.commitDelay, duration-2*c.fastestCommit)
 }
 
-func (c *congestion) recordTick(now, interval time.Duration) {
+// recordTick returns the lateness of the tick.
+func (c *congestion) recordTick(now, interval time.Duration) (lateness time.Duration) {
 	if c.tickDueAt != 0 {
-		addSample(&c.tickDelay, now-c.tickDueAt)
+		lateness = max(now-c.tickDueAt, 0)
+		addSample(&c.tickDelay, lateness)
 	}
 	c.tickDueAt = now + interval
 	c.commitDelay -= c.commitDelay / congestionDecayTicks
-	c.fastestCommit += c.fastestCommit / (16 * congestionDecayTicks)
+	c.fastestCommit += c.fastestCommit / baselineDriftTicks
+	return lateness
 }
 
 // peerDelays are the measurements of one peer, on Node.clock.

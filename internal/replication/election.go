@@ -23,6 +23,7 @@ type election struct {
 	isCampaigning bool
 	campaignCount int
 	lastMove      moveHistory
+	groupHealth
 }
 
 func (g *group) setLeader(p *peer) {
@@ -33,7 +34,10 @@ func (g *group) setLeader(p *peer) {
 	if p == nil {
 		return
 	}
-	g.leaderSeenAt = g.node.clock
+	if g.leaderSeenAt = g.node.clock; g.mayFailOver {
+		g.mayFailOver = false
+		g.node.health.recordInterruption(g.node.scheduler.Now().Monotonic, g.node.limits.ElectionTimeout)
+	}
 	if g.isCampaigning {
 		g.isCampaigning = false
 		g.campaignAlarm.Stop()
@@ -58,7 +62,7 @@ func (g *group) handleRole(role raft.StateType) {
 		g.endLeadership()
 	case g.leadership == nil:
 		g.setLeader(nil)
-		g.isCampaigning = false
+		g.isCampaigning, g.mayFailOver = false, true
 		g.campaignAlarm.Stop()
 		g.beginLeadership()
 	}
@@ -98,6 +102,8 @@ func (g *group) startElection() {
 		delay = 0
 	case !g.canRun():
 		delay += 2 * g.node.limits.CampaignJitter
+	case g.node.health.IsSlow:
+		delay += g.node.limits.CampaignJitter
 	}
 	g.scheduleCampaign(delay)
 }

@@ -7,7 +7,9 @@ import (
 
 func (n *Node) sendHellos(l *link) {
 	encoder := binenc.NewEncoder(nil)
-	codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: n.options.Service, ProcessID: n.processID}})
+	for version := uint64(protocolVersion); version <= delaysVersion; version++ {
+		codeMessage(&encoder, &message{Kind: kindHello, Hello: hello{Version: version, Service: n.options.Service, ProcessID: n.processID}})
+	}
 	l.conn.Send(encoder.Buffer())
 }
 
@@ -34,16 +36,21 @@ func (n *Node) handleFirstFrame(l *link, frame []byte) error {
 	return err
 }
 
-// decodeHello returns the hello of protocolVersion in frame.
+// decodeHello returns the hello of protocolVersion in frame, with the highest version that both nodes have.
 func (n *Node) decodeHello(frame []byte) (accepted hello, err error) {
 	var m message
-	for decoder := binenc.NewFrameDecoder(frame); len(decoder.Buffer()) > 0 && m.Hello.Version < protocolVersion; {
+	decoder := binenc.NewFrameDecoder(frame)
+	for len(decoder.Buffer()) > 0 && m.Hello.Version < protocolVersion {
 		if err := decodeMessage(&decoder, &m); err != nil {
 			return hello{}, err
 		}
 		if m.Hello.Version == protocolVersion {
 			accepted = m.Hello
 		}
+	}
+	if rest := decoder.Buffer(); accepted.Version != 0 && len(rest) > 0 && messageKind(rest[0]) == kindHello &&
+		decodeMessage(&decoder, &m) == nil && m.Hello.Version == delaysVersion {
+		accepted.Version = delaysVersion
 	}
 	switch {
 	case accepted.Version == 0:
@@ -70,6 +77,9 @@ func (n *Node) handleHello(l *link, received hello) {
 		n.closeLink(p.inbound)
 	}
 	wasConnected := p.isConnected()
+	if !wasConnected {
+		p.peerHealth = peerHealth{acceptsDelays: received.Version >= delaysVersion}
+	}
 	l.processID, p.heardAt, p.hasExited = received.ProcessID, n.clock, false
 	if l.conn.IsOutbound() {
 		p.outbound = l

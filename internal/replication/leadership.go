@@ -51,6 +51,7 @@ type follower struct {
 	retryStreamAt, retryTransferAt, retryStartCommitAt time.Duration
 	// streamFailureCount counts the consecutive snapshots that the follower could not store.
 	streamFailureCount int
+	delay              followerDelay
 
 	// isEager says that the follower gets each entry at once. For the others, held collects them.
 	isEager bool

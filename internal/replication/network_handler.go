@@ -104,6 +104,8 @@ func (n *Node) handleMessages(l *link, frame []byte) error {
 		switch n.noteMessage(m); {
 		case m.Kind == kindQuiescent:
 			isQuiescent = true
+		case m.Kind == kindDelays:
+			p.recordDelays(m.Delays, n.scheduler.Now().Monotonic)
 		case m.Kind == kindPing && m.PingedAt != 0:
 			n.sendDeferred(p, &message{Kind: kindPong, PingedAt: m.PingedAt})
 		case m.Kind == kindPing:

@@ -103,7 +103,7 @@ func (n *Node) noteActivity() {
 
 // noteMessage takes each message that is sent or received.
 func (n *Node) noteMessage(m *message) {
-	isPeriodic := m.Kind == kindPing || m.Kind == kindPong || m.Kind == kindQuiescent || m.Kind == kindReport ||
+	isPeriodic := m.Kind == kindPing || m.Kind == kindPong || m.Kind == kindQuiescent || m.Kind == kindDelays || m.Kind == kindReport ||
 		m.Kind == kindRaft && (m.Heartbeat.IsPeriodic || m.Raft.GetType() == raftpb.MsgHeartbeatResp)
 	if !isPeriodic {
 		n.noteActivity()

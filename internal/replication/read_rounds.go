@@ -47,6 +47,7 @@ func (w *Writer) startReadRound() {
 		return
 	}
 	g.node.counters.ReadRounds++
+	g.activeAt = g.node.clock
 	w.readRound = g.node.counters.ReadRounds
 	w.activeReads, w.queuedReads = w.queuedReads, nil
 	g.leadership.runBatched(&g.leadership.readHedgeAt, 0, func() { g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, w.readRound)) })

@@ -24,6 +24,9 @@ func (l *leadership) handleResponse(p *peer, m *raftpb.Message) {
 		f.matchIndex, f.retainedIndex, f.isRestarted = m.GetIndex(), m.GetIndex(), false
 		f.recordResponse(l.node.clock)
 	}
+	if isAcknowledgement && f.delay.pendingIndex != 0 && f.matchIndex >= f.delay.pendingIndex {
+		f.delay.recordAcknowledgement(l.node.scheduler.Now().Monotonic)
+	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		f.mayProbe, f.awaitsProbe = f.awaitsProbe, false
 	}

@@ -66,6 +66,7 @@ func TestLeaderInTermOfForkContinuesAfterForkHasStopped(t *testing.T) {
 		history := *s.instance
 		s.instance.states, s.instance.visibleSequences, s.instance.commitCount = map[stateKey]uint64{}, map[uint64]uint64{}, 0
 		s.blockLinks([2]string{"a", "c"}, [2]string{"c", "a"})
+		s.blockLinks([2]string{"d", "b"}, [2]string{"e", "b"}) // Either can win an election before a.
 		unblock := s.blockLinks([2]string{"a", "b"}, [2]string{"b", "a"})
 		for range 6 { // Each start increments the term.
 			s.restartWithPlacement(forkHosts, 3, "a", "d", "e")

@@ -8,6 +8,6 @@ var failoverMutations = []mutation{
 		`version > m.meta.SchemaVersion`, `false`},
 	{"submission_runs_where_it_arrives", "node/forwarding", "Submit",
 		`directory.GetShard(call.IdempotencyKey)`, `directory.GetShard(f.options.Node)`},
-	{"isolated_leader_keeps_its_instances", "node", "checkLinks",
-		`len(h.brokenLinks) == 0`, `true`},
+	{"isolated_leader_keeps_its_instances", "node", "updatePenalty",
+		`2*len(h.brokenLinks)`, `0`},
 }
