@@ -5,3 +5,51 @@
 One machine cannot hold the main job at full size: 600 instances and 33,500 calls a second need about 100 cores, and separate disks and links. [Four cores](where-the-time-goes.md) say
 that commits and wake-ups use the time. Does that hold on 100 one-core hosts, or do a few slow hosts make the tail? And does a fleet that `init` creates start and survive its faults there?
 The smallest cluster that answers this is the scenario's own: 100 one-core hosts, for one run without faults, its floor, and one run with faults.
+
+## Method
+
+`testbed run fleet` at 6d2700df, before the speed work, on 100 one-core AMD EPYC virtual machines: ext4 on a loop device, and a user-space tunnel with a round trip of at least 2 ms.
+Their speeds differ by up to a factor of two. The run without faults has 70 s at the full rate. Each figure is from one run.
+
+- **Phases** come from the history: one call in 64 that is short, done and not delayed by its plan. "Typical" is the mean of the 45th to the 55th percentile.
+  The two middle phases use the clocks of two hosts, which differ by tens of milliseconds.
+- **Shares** come from `/proc/stat` on every host, and from 5 s of `perf` on ten hosts, with the classes of `bench/cpu-shares.sh`.
+- **The limit** is `testbed floor run` on the same hosts: three synced writes on a majority and one round trip for each call, without batching.
+  Idle hosts would need four round trips and three syncs, about 10 ms.
+
+## Result
+
+Both runs held the rate, with 0 violations and 0 unfinished calls, of 2,846,540 and 10,558,946.
+
+| ms | No faults: typical | Slowest 1% | Faults: typical | Slowest 1% |
+|---|---|---|---|---|
+| Until the caller's commit | 130 | 4,046 | 161 | 26,646 |
+| Delivery and the callee's commit | 103 | 12,669 | 138 | 46,349 |
+| Return and the final commit | 122 | 2,316 | 141 | 6,139 |
+| **Total** | **356** | **19,031** | **439** | **79,134** |
+| p50 and p99 of all calls | 381 | 3,408 | 463 | 41,943 |
+| The floor's p50 and p99 | 69 | 483 | | |
+| Times the floor; times 10 ms | 5.5; 38 | 7.1; 341 | | |
+
+| Median of a host's calls, ms | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| The caller's commit: no faults; faults | 123; 151 | 213; 228 | 1,389; 859 |
+| The whole call | 346; 439 | 525; 586 | 2,632; 1,715 |
+
+| Share of the cores' time, no faults | |
+|---|---|
+| **Stolen** by the hypervisor, from `/proc/stat`. The other rows divide the samples of `perf` | 18% |
+| **Sending:** the tunnel; sockets; TLS and mux | **32%:** 21; 8; 3 |
+| **Computing:** SQLite and store; engine and protocol; replication; Go's runtime; the load generator and API | **33%:** 8; 6; 5; 5; 10 |
+| **Waking threads,** timers and other system calls | **17%** |
+| **Disk** requests | **8%** |
+| **Idle** | **10%**, and 6% in `/proc/stat` |
+
+## What it shows
+
+- **The hosts are busy, so each must get less to do.** Some thread waits for the core 89% of the time. A call has 0.6 syncs but 8.8 packets, and sending and wake-ups take half of each core.
+  The product's own computing is under a quarter, so four cores understate the cost of a packet. The floor is saturated too, which makes it a weak limit here.
+- **The tail is one host.** It had no idle time, against a median of 6%, and an ordinary share of steal. It ran `tracking-25` and `fuel-8`, which fell behind, and was caller or callee of 84% of the slowest 1%.
+  It kept its instances for both runs. Whether its processor was slower was not measured. So the second lever is to move work off a host that is slow relative to its peers.
+- With faults, a backlog drains only as fast as the 4% of idle time allow. The outage of `customs` took 76 s to drain, and `drivers-5`, which had a new leader within a second of its kill, counts a failover of 280 s. That was not traced.
+- A fleet that `init` creates starts in time. But the testbed ran `init` on every node, which left 304 connections on each, and the start had about 800 handovers.
