@@ -22,7 +22,8 @@ a move without its rows equals a correct one, and a method whose runs wait for i
 - **`Reload` asks the nodes before it publishes.** The first design kept a last good directory inside each node. It needed a second state beside `Directory`, and broke
   the documented rule that an error changes nothing.
 - **A listed, drained name stops only its own node.** `drain` writes the lock while the directory still lists the name, and two files cannot change atomically.
-  If every node refused to start in that period, one crash would become an outage.
+  If every node refused to start in that period, one crash would become an outage. That node only refuses to start. At first it also stopped running instances,
+  while it kept voting. In `rollouts` seeds 8000823 and 8001187, a restart and a backup then left no node to run another instance.
 - **The database still stores its shards.** The lock cannot show a move of b445def9 that was unfinished at the upgrade. A database without shards takes the lock's. Refusing one that has
   an open claim was considered: a large service claims at its first keyed call, so a rolling upgrade would catch healthy instances. `init` checks the running ones instead.
 - **`Drain` refuses an owner, and `ForceDrain` does not.** A drain that reports success invites the deletion of the disk. Removing a whole service still needs one.

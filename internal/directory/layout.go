@@ -36,6 +36,15 @@ func (s *Snapshot) CheckNodeStart(service, node string) error {
 	return s.services[service].contradiction
 }
 
+// CheckRunningNode is CheckLayout for a node that has read a lock after its start. Locks are polled, so one can precede the directory
+// that adds an instance, or omits a drained one. The node of that drained instance keeps serving the others.
+func (s *Snapshot) CheckRunningNode(service string) error {
+	if err := s.services[service].contradiction; !errors.Is(err, ErrNotDrained) {
+		return err
+	}
+	return nil
+}
+
 // IsSeparated reports whether the directory sets an instance count for a service whose lock lists instances. Its entries are then
 // only nodes, and the instances keep the names and shards of the lock.
 func (s *Snapshot) IsSeparated(service string) bool {

@@ -2,6 +2,7 @@ package integration_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -101,6 +102,33 @@ func TestDevelopmentCallerKeepsInstanceCountOfServiceThatItHasMet(t *testing.T) 
 	s.settings.Instances *= 2
 	s.listNodesIn(config.Directory, 0, 1, 2)
 	require.Contains(t, runShop("a", "b", "c", "d", "e", "f", "g", "h"), "The directory changes the instances of service ledger")
+}
+
+func TestNodeOfDrainedInstanceTakesOverAnotherOne(t *testing.T) {
+	t.Parallel()
+	s := newLedgerService(t, 3, callkernel.Service{})
+	s.setDevelopment(false)
+	s.assignShards(s.directory, "0-1", "2-1023", "")
+	setUp := s.configs[1].Setup
+	s.configs[1].Setup = func(ctx context.Context, k *callkernel.Kernel) error {
+		if k.Instance().Name == "ledger-0" {
+			return errors.New("this node cannot run ledger-0")
+		}
+		return setUp(ctx, k)
+	}
+	s.startNodes(0, 1, 2)
+	s.initLedger(0)
+	s.waitForOpenGate()
+	var lock []byte
+	s.useKernel("ledger-2", func(k *callkernel.Kernel) (err error) {
+		if err = k.Drain(s.ctx); err == nil {
+			lock, err = k.RemoveInstance(s.ctx)
+		}
+		return err
+	})
+	require.NoError(t, s.directory.SetLock(lock))
+	s.abortNodes(0)
+	s.backUpRow("ledger-0")
 }
 
 func TestDrainedNameIsFinal(t *testing.T) {

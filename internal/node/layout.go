@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 
@@ -54,14 +53,10 @@ func (n *Node) checkDirectoryUpdate(source *directory.Snapshot) error {
 	return cmp.Or(snapshot.CheckLayout(n.options.Self.Service), n.checkLayoutIsUnchanged(snapshot))
 }
 
-// checkLayout returns an error if a lock that has arrived after the node's start contradicts its directory or its layout. The lock
-// of an added instance is polled, and so can arrive before the reload of the directory that lists it.
+// checkLayout returns an error if a lock that has arrived after the node's start contradicts its directory or its layout.
 func (n *Node) checkLayout() error {
 	snapshot := n.options.GetDirectory()
-	if err := snapshot.CheckNodeStart(n.options.Self.Service, n.options.Self.Name); err != nil && !errors.Is(err, directory.ErrNotDrained) {
-		return err
-	}
-	return n.checkLayoutIsUnchanged(snapshot)
+	return cmp.Or(snapshot.CheckRunningNode(n.options.Self.Service), n.checkLayoutIsUnchanged(snapshot))
 }
 
 func (n *Node) checkLayoutIsUnchanged(snapshot *directory.Snapshot) error {
