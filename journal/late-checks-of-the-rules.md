@@ -4,7 +4,7 @@ A model reviewer read the changes that the first reviewers and testers had made,
 
 | Change | Verdict |
 |---|---|
-| The simulator's operator repeats a recovery with `Force` after each `ErrDatabaseReplaced` | Looser: a false refusal passes. It should require an earlier replacement |
+| The simulator's operator repeats a recovery with `Force` after each `ErrDatabaseReplaced` | Looser: a false refusal passed. It now forces only if the restored files predate a recovery or retirement, and any other refusal fails the seed |
 | `callers_cut_off` makes a call first, or allows 5 s | Looser: it accepts that a leader without a link to its caller is replaced after 2.8 to 3.5 s instead of 1.0 to 1.3 |
 | A simulated process may exit with `disk_full` without a failed write | Slightly looser. The disk must still have been full |
 | The draws that reach `call_rerouted` | The checks are as strict, but deploys and scaling fall from a third to a fifth of the draws each |
@@ -27,7 +27,7 @@ Two changes followed failures in CI, and have no second reader:
 `TestRecoveryRefusesGroupThatRestoreHasReplaced` hung in 6 of 24 parallel runs. The refusal depended on the successor running at that moment. Otherwise the recovery
 drew a higher generation, which fenced the successor. My first guess was that the node had yet to hear the others after its start. With a wait for them, 9 of 48 runs still hung:
 the successor was between two leaders. With the refusal of any database below its lock's generation, none of 48 did. The wait stays, since it brings the node that
-generation, and `force` uses it too. It has no test of its own.
+generation, and `force` uses it too. `TestStartedNodeHearsOtherNodesBeforeItRecoversOrForces` checks it. Listed single copies do not dial each other, so for them it only delays.
 
 ## Cost with three replicas
 

@@ -196,6 +196,7 @@ func (o *operator) retireAndReplace(source *backup) error {
 	}
 	o.Sleep(o.drawOffset(o.duration))
 	o.announceFault(source.target, "disk_retired")
+	o.noteReplacement(source.target, base.NewWallTime(o.getTrueTime()))
 	for _, peer := range o.nodes {
 		if peer.CheckServing() == nil { // The others miss the retirement.
 			_, err := peer.Process.Kernel.RetirePeer(peer.Process.Context(), source.target.Name)

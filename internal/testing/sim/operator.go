@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -27,6 +28,16 @@ type operator struct {
 	moves []backup
 	// lostInstances and clonedInstances name the instances that have had an openLoss or a clone.
 	lostInstances, clonedInstances []string
+	// replacementTimes has the latest time at which a recovery or retirement may have replaced each instance's database.
+	replacementTimes map[string]base.WallTime
+}
+
+// noteReplacement records that the database of target may be replaced until end.
+func (o *operator) noteReplacement(target *node, end base.WallTime) {
+	if o.replacementTimes == nil {
+		o.replacementTimes = map[string]base.WallTime{}
+	}
+	o.replacementTimes[target.Name] = end
 }
 
 type openLoss struct {
@@ -51,6 +62,7 @@ func (o *operator) addLoss(source *backup) *openLoss {
 		Loss: checker.Loss{Instance: target.Name, From: source.takenAt}, target: target, incarnation: source.incarnation, injectedAt: o.Elapsed(),
 	}
 	o.openLosses, o.lostInstances = append(o.openLosses, loss), append(o.lostInstances, target.Name)
+	target.MayBeReplaced = target.MayBeReplaced || source.takenAt != 0 && source.takenAt <= o.replacementTimes[target.Name]
 	target.onAvailable = func() { o.noteAvailable(loss) }
 	target.onHello = func(peer string) { o.checkFenceAfterHello(loss, target.Process, peer) }
 	target.HandleFence = func() {
@@ -104,7 +116,9 @@ func (o *operator) explainsFence(peer *node, reason string) bool {
 }
 
 func (o *operator) requestRecovery(target *node) {
+	o.noteReplacement(target, math.MaxInt64)
 	target.RequestRecovery(func(report callkernel.RecoveryReport) {
+		o.noteReplacement(target, base.NewWallTime(o.getTrueTime()))
 		o.Counters["recovery_calls_recovered"] += uint64(len(report.Recovered))
 		o.Counters["recovery_effects_lost"] += uint64(len(report.LostEffects))
 		o.Counters["recovery_periods_unaccounted"] += uint64(len(report.Unaccounted))
@@ -133,7 +147,7 @@ func (o *operator) requestRecovery(target *node) {
 			o.Counters["recovery_with_unreachable_peers"]++
 			return
 		}
-		target.HandleFence, target.onAvailable, target.onHello = nil, nil, nil
+		target.HandleFence, target.onAvailable, target.onHello, target.MayBeReplaced = nil, nil, nil, false
 		o.openLosses = slices.DeleteFunc(o.openLosses, func(loss *openLoss) bool {
 			if loss.Instance == target.Name {
 				loss.To = base.NewWallTime(o.getTrueTime())

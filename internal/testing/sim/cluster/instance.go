@@ -77,7 +77,10 @@ type Instance struct {
 	outageCount int
 	// handleRecoveryReport is set while a recovery is requested.
 	handleRecoveryReport func(callkernel.RecoveryReport)
-	// forcesRecovery says that the previous process has refused the recovery because no peer answered.
+	// MayBeReplaced says that the instance has been given a database from before one of its recoveries or retirements, whose result is
+	// lost. Only then is ErrDatabaseReplaced expected, and answered with Force.
+	MayBeReplaced bool
+	// forcesRecovery says that the previous process has refused the recovery for an expected cause.
 	forcesRecovery bool
 }
 

@@ -31,7 +31,7 @@ func (p *Process) runRecovery() error {
 	instance.Tracef("recovery starts")
 	report, err := callkernel.Recover(ctx, config, callkernel.RecoverOptions{Force: instance.forcesRecovery})
 	// Recover has closed the network of this process, so the next one repeats it.
-	instance.forcesRecovery = errors.Is(err, base.ErrNoPeerAnswered) || errors.Is(err, base.ErrDatabaseReplaced)
+	instance.forcesRecovery = errors.Is(err, base.ErrNoPeerAnswered) || errors.Is(err, base.ErrDatabaseReplaced) && instance.MayBeReplaced
 	if instance.forcesRecovery {
 		return nil
 	}
