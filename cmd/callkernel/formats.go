@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -15,14 +16,17 @@ type formatGate struct {
 	format int
 	// The lists name the nodes of an earlier release, and those with KeepOldFormats.
 	earlierNodes, keepingNodes []string
+	// hasData says that a node has a database.
+	hasData bool
 }
 
-// printFormatGates prints a line for each service that has an upgraded node, but not yet the latest database format.
+// printFormatGates prints a line for each service that has a database and an upgraded node, but not yet the latest database format.
 func printFormatGates(p *printer, nodes []adminapi.NodeStatus) {
 	gates := map[string]formatGate{}
 	for _, node := range nodes {
 		gate, membership := gates[node.Service], node.Result.Membership
 		gate.format = max(gate.format, membership.DatabaseFormat)
+		gate.hasData = gate.hasData || slices.ContainsFunc(node.Result.Replicas, func(replica base.ReplicaStats) bool { return replica.HasData })
 		switch {
 		case node.Error != nil:
 		case membership.DatabaseFormat == 0:
@@ -33,7 +37,7 @@ func printFormatGates(p *printer, nodes []adminapi.NodeStatus) {
 		gates[node.Service] = gate
 	}
 	for _, service := range slices.Sorted(maps.Keys(gates)) {
-		if gate := gates[service]; gate.format != 0 && gate.format < record.FormatVersion {
+		if gate := gates[service]; gate.hasData && gate.format != 0 && gate.format < record.FormatVersion {
 			p.printLine("Service %s keeps database format %d until %s.", service, gate.format, gate.describeCondition())
 		}
 	}

@@ -14,7 +14,8 @@ import (
 func TestStatusSaysWhyAServiceKeepsItsFormat(t *testing.T) {
 	buildNode := func(name string, format int, keepsOldFormats bool) adminapi.NodeStatus {
 		membership := base.MembershipStats{DatabaseFormat: format, KeepsOldFormats: keepsOldFormats}
-		return adminapi.NodeStatus{Node: name, Service: name[:1], Result: base.NodeStats{Membership: membership}}
+		replicas := []base.ReplicaStats{{HasData: !strings.HasPrefix(name, "f")}}
+		return adminapi.NodeStatus{Node: name, Service: name[:1], Result: base.NodeStats{Membership: membership, Replicas: replicas}}
 	}
 	var output strings.Builder
 	p := &printer{tabwriter.NewWriter(&output, 0, 0, 1, ' ', 0)}
@@ -22,7 +23,7 @@ func TestStatusSaysWhyAServiceKeepsItsFormat(t *testing.T) {
 		buildNode("a-1", 7, true), buildNode("a-2", 0, false),
 		buildNode("b-1", 7, true), buildNode("b-2", 7, false),
 		buildNode("c-1", 7, false), {Node: "c-2", Service: "c", Error: new(base.Error)},
-		buildNode("d-1", 8, true), buildNode("e-1", 0, false),
+		buildNode("d-1", 8, true), buildNode("e-1", 0, false), buildNode("f-1", 7, false),
 	})
 	require.NoError(t, p.writer.Flush())
 	require.Equal(t, `Service a keeps database format 7 until these nodes are upgraded: a-2.

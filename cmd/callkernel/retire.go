@@ -66,7 +66,9 @@ func (f *retireFlags) retireInstance(ctx context.Context, s *session, args []str
 	if err != nil {
 		return err
 	}
-	if err := f.checkIncarnation(name, knowledge); err != nil && !f.isDryRun {
+	if err := f.checkIncarnation(name, knowledge); err != nil && f.isDryRun && f.incarnation == "" {
+		s.printNotice("With --yes, the command fails: %v", err)
+	} else if err != nil {
 		return err
 	}
 	if s.address != "" && !f.isDryRun {

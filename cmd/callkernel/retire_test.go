@@ -71,6 +71,9 @@ func TestRetireRefusesSuccessorUnlessItsIncarnationIsNamed(t *testing.T) {
 	d.stopNode(d.payments)
 
 	d.waitForOutput("dry run", "retire", "payments-1", "--dry-run")
+	assert.Contains(t, d.runCLI(0, "retire", "payments-1", "--dry-run").stderr, "--incarnation "+stats.Incarnation)
+	d.runCLI(exitFailure, "retire", "payments-1", "--dry-run", "--incarnation", "0000000000000001")
+	assert.Empty(t, d.runCLI(0, "retire", "payments-1", "--dry-run", "--incarnation", stats.Incarnation).stderr)
 	assert.Contains(t, d.runCLI(exitFailure, "retire", "payments-1", "--yes").stderr, "--incarnation "+stats.Incarnation)
 	d.runCLI(exitFailure, "retire", "payments-1", "--yes", "--incarnation", "0000000000000001")
 	d.runCLI(0, "retire", "payments-1", "--yes", "--incarnation", stats.Incarnation)

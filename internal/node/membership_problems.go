@@ -121,6 +121,16 @@ func (n *Node) explainNodeShortage() string {
 	if activeCount >= count || n.isLeaving {
 		return ""
 	}
+	var absent []string
+	for _, node := range n.record.Nodes {
+		if node.State != membership.Active {
+			absent = append(absent, node.Name)
+		}
+	}
+	if len(absent) > 0 {
+		return fmt.Sprintf(`The service keeps %d copies of each instance, but has %d nodes. Start %s again. For a node that is gone for good, `+
+			`add another, or lower "replicas" in the directory.`, count, activeCount, formatNames(absent))
+	}
 	return fmt.Sprintf(`The service keeps %d copies of each instance, but has %d nodes. Add a node, or lower "replicas" in the directory.`,
 		count, activeCount)
 }
