@@ -1,9 +1,11 @@
 package integration_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -64,6 +66,50 @@ func TestRetiredInstanceGetsOneEmptySuccessor(t *testing.T) {
 			require.Zero(t, s.countBackedUpRows(instance))
 			require.Equal(t, 1, s.countKernels())
 		}
+	})
+}
+
+func TestSuccessorReplacesGroupThatHasOnlyItsLogs(t *testing.T) {
+	runOnLayouts(t, func(t *testing.T, s *ledgerService, all []int) {
+		s.startNodes(all...)
+		s.initLedger(0)
+		s.waitForKernels()
+		s.waitForOpenGate()
+		instance, node := fmt.Sprint("ledger-", len(all)-1), len(all)-1
+		if s.settings.Instances > 0 {
+			instance = "ledger.0"
+		}
+		s.backUpRow(instance)
+		lost := s.getIncarnation(instance)
+		s.waitUntil("every replica has applied the row", func() bool {
+			return s.countReplicas(func(replica callkernel.ReplicaStats) bool { return replica.AppliedIndex < replica.LastIndex }) == 0
+		})
+		s.abortNodes(all...)
+		for _, index := range all {
+			paths, err := filepath.Glob(s.getDatabasePath(index, instance) + "-*")
+			require.NoError(t, err)
+			for _, path := range append(paths, s.getDatabasePath(index, instance)) {
+				require.NoError(t, os.RemoveAll(path))
+			}
+		}
+		if s.settings.Replicas == 1 { // Its log may have the only copy of the latest commits, and waits for the file.
+			s.startNodes(all...)
+			_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
+			require.ErrorContains(t, err, "a node has a replica")
+			return
+		}
+		damagedPath, damagedContent := s.getDatabasePath(0, instance), bytes.Repeat([]byte{1}, 8192)
+		require.NoError(t, os.WriteFile(damagedPath, damagedContent, 0o600))
+		s.startNodes(all...)
+		s.waitUntil("the nodes have noticed the loss, and create a successor", func() bool {
+			_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
+			return err == nil
+		})
+		require.Zero(t, s.countBackedUpRows(instance))
+		s.waitForKernels()
+		kept, err := os.ReadFile(damagedPath + ".unused")
+		require.NoError(t, err)
+		require.Equal(t, damagedContent, kept)
 	})
 }
 

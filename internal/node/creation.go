@@ -47,6 +47,7 @@ func (n *Node) createGroups() {
 		!n.awaitsAnySuccessor() {
 		return
 	}
+	n.discardRetiredGroups()
 	missing := n.listMissingInstances()
 	state.restored = slices.DeleteFunc(state.restored, func(name string) bool {
 		_, isMissing := slices.BinarySearch(missing, name)
@@ -59,7 +60,7 @@ func (n *Node) createGroups() {
 	if n.getService().Instances == 0 {
 		creation = state.ownCreation
 	}
-	for _, name := range n.listCreatableInstances(missing) {
+	for _, name := range slices.DeleteFunc(n.listCreatableInstances(missing), n.hasRetiredGroup) {
 		requested[name] = true
 		switch {
 		case state.requested[name]:

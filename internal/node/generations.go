@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // The accepted locks have the highest generation that the node has seen of each instance: in a lock file, in its service's record, or
@@ -61,6 +62,26 @@ func (n *Node) awaitsAnySuccessor() bool {
 		}
 	}
 	return false
+}
+
+// hasRetiredGroup reports whether the node has only the log of a group that a successor has to replace.
+func (n *Node) hasRetiredGroup(instance string) bool {
+	status := n.statuses[instance]
+	return n.record.AwaitsSuccessor(instance) && len(status.Members) > 0 && !status.HasData
+}
+
+// discardRetiredGroups deletes the logs of each retired instance whose group has no database left, since a successor forms only
+// where no group exists.
+func (n *Node) discardRetiredGroups() {
+	for _, name := range slices.Sorted(maps.Keys(n.record.Retirements)) {
+		if !n.hasRetiredGroup(name) || n.isHeldElsewhere(name) {
+			continue
+		}
+		n.replicas.DiscardEmptyReplica(name)
+		if name == n.options.Self.Name && n.getService().Instances == 0 {
+			n.formation.ownCreation = replication.CreateEmpty
+		}
+	}
 }
 
 // getSuccession returns engine.Options.Succession. A restored empty file is no successor: it stays fenced until a recovery.

@@ -76,7 +76,27 @@ func (f *restoredFiles) Remove(instance string) error {
 	if err := f.setFileAside(instance); err != nil {
 		return err
 	}
+	_, isRestored := f.findFile(instance)
+	if record := f.node.sharedRecord.Load(); !isRestored && record != nil && record.AwaitsSuccessor(instance) {
+		if err := f.keepDamagedFile(instance); err != nil {
+			return err
+		}
+	}
 	return f.Storage.Remove(instance)
+}
+
+// keepDamagedFile sets the database of a retired instance aside, if it has one, since no other copy of its rows is left.
+func (f *restoredFiles) keepDamagedFile(instance string) error {
+	defer f.lockRenames()()
+	path := f.node.getDatabasePath(instance)
+	names, err := f.node.options.Environment.FileSystem.ListDirectory(filepath.Dir(path))
+	if err != nil || !slices.Contains(names, filepath.Base(path)) {
+		return addStorageCode(err)
+	}
+	if err := f.keepEarlierFile(path + unusedSuffix); err != nil {
+		return err
+	}
+	return f.renameDatabase(path, path+unusedSuffix)
 }
 
 // lockRenames waits through the scheduler, since no mutex may be held during I/O.
