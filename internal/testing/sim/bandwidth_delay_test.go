@@ -55,7 +55,8 @@ func measureThroughput(t *testing.T, measuredDuration time.Duration, startLoad, 
 	return callsPerSecond
 }
 
-// requireThroughputOnSlowPaths expects the paths in knownFailures to miss minGoodputPercent; see docs/known-issues.md.
+// requireThroughputOnSlowPaths lets the paths in knownFailures miss minGoodputPercent, as they do with some
+// interleavings; see docs/known-issues.md.
 func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, knownFailures []string, startLoad func(s *script)) {
 	if testing.Short() {
 		t.Skip("each path simulates more than 10,000 calls")
@@ -67,7 +68,6 @@ func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, 
 			actual := measureThroughput(t, measuredDuration, startLoad, slowPath)
 			t.Logf("%d calls per second, against %d", actual, expected)
 			if slices.Contains(knownFailures, name) {
-				assert.Less(t, actual, expected*minGoodputPercent/100, "the known issue is fixed")
 				assert.GreaterOrEqual(t, actual, expected*knownGoodputPercent/100)
 			} else {
 				assert.GreaterOrEqual(t, actual, expected*minGoodputPercent/100)
