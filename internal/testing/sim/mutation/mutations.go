@@ -10,7 +10,7 @@ import (
 // or GC.
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
-	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations,
+	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations, earlyResultMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -47,6 +47,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(lockMutations, m) {
 		return "locks"
+	}
+	if slices.Contains(earlyResultMutations, m) {
+		return "early-results"
 	}
 	return sim.DefaultScenario
 }

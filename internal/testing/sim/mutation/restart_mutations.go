@@ -29,6 +29,8 @@ func (m scriptedMutation) getTestDirectory() string {
 		return "./internal/apitest"
 	case slices.Contains(databaseMutations, m):
 		return "./internal/database"
+	case slices.Contains(searchMutations, m):
+		return "./internal/protocol"
 	case slices.Contains(logMutations, m):
 		return "./internal/replication"
 	}
@@ -36,7 +38,7 @@ func (m scriptedMutation) getTestDirectory() string {
 }
 
 var scriptedMutations = slices.Concat(
-	restartMutations, recordMutations, orchestratorMutations, formationMutations, kernelMutations, databaseMutations, logMutations,
+	restartMutations, recordMutations, orchestratorMutations, formationMutations, kernelMutations, databaseMutations, logMutations, searchMutations,
 )
 
 var formationMutations = []scriptedMutation{
