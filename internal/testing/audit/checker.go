@@ -83,6 +83,7 @@ func checkRecord(events []event) *report {
 	k.checkRegisters()
 	k.checkTakeovers()
 	k.checkWorkflows()
+	k.checkEarlyResults()
 	k.checkWaits()
 	k.checkOperations()
 	for _, c := range k.calls {

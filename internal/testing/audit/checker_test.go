@@ -290,7 +290,8 @@ func listKeyCases() []violationCase {
 func TestCheckerReportsEachViolation(t *testing.T) {
 	covered := map[promise]bool{}
 	cases := slices.Concat(listViolationCases(t), listDataCases(), listOrderingCases(), listDeploymentCases(), listOptionCases(),
-		listKeyCases(), listRejectionCases(), listRegisterCases(), listReplicaCases(t), listWorkflowCases(), listOperationCases())
+		listKeyCases(), listRejectionCases(), listRegisterCases(), listReplicaCases(t), listWorkflowCases(), listOperationCases(),
+		listEarlyResultCases())
 	for _, c := range cases {
 		covered[c.violated] = true
 		t.Run(promiseTexts[c.violated], func(t *testing.T) {

@@ -50,6 +50,7 @@ func (a *application) startClients(ctx context.Context) (stop func()) {
 	if a.Topology.isReplicated() { // Their checks grant no exception for a lost disk.
 		clients.Go(func() { a.runWorkflowClient(ctx, fmt.Sprintf("%s.%d.workflows", a.Name, a.Process), &isStopped) })
 		clients.Go(func() { a.runQueryClient(ctx, fmt.Sprintf("%s.%d.queries", a.Name, a.Process), &isStopped) })
+		clients.Go(func() { a.runEarlyResultClient(ctx, &isStopped) })
 		for index, mode := range registerClientModes {
 			clients.Go(func() {
 				a.runRegisterClient(ctx, fmt.Sprintf("%s.%d.register-%d", a.Name, a.Process, index), mode, &isStopped)

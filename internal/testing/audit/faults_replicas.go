@@ -53,6 +53,7 @@ func (c *cluster) listReplicaFaults(random *rand.Rand) []fault {
 		fault{"total_power_loss", allNodes, cutAllPower}, fault{fullDiskFaultName, allNodes, c.fillDisks},
 		fault{"majority_pause", allNodes, c.pauseOtherNodes}, fault{"detached_disks", 3, c.detachDisks},
 		buildFault(longPauseFaultName, 1, c.buildOutage(syscall.SIGSTOP)), buildFault("long_kill", 1, c.buildOutage(syscall.SIGKILL)),
+		buildFault("kill_after_wait", elasticNodeCount, killAfterWait),
 		buildFault("destroy", 1, c.buildDiskLoss(c.destroyDisk)), buildFault("rollback", 1, c.buildDiskLoss(c.rollBackDisk)),
 		buildFault("damage", 1, c.buildDiskLoss(func(_ context.Context, n *node, _ time.Duration) error { return damageFiles(random, n) })),
 	)

@@ -50,6 +50,7 @@ func (a *application) registerHandlers() {
 		method.OnCompensate(a.kernel, a.buildHook(compensationRow))
 	}
 	a.registerWorkflowHandlers()
+	a.registerUnhookedHandler()
 	reminder.OnFire(a.kernel, func(ctx context.Context, tx *callkernel.Tx, id callkernel.TimerID, token string) error {
 		return a.insertHookRow(ctx, tx, event{Kind: fireRow, Token: token, CallID: id})
 	})

@@ -81,6 +81,7 @@ func runInstance(ctx context.Context, encodedManifest string) error {
 	}
 	go reloadDirectory(directory)
 	go countOverloadSignals()
+	go watchKillAfterWaitSignal()
 	go a.recordClockSteps()
 	if a.UsesNode {
 		err = a.runNode(ctx, directory)
@@ -118,7 +119,7 @@ func (m *manifest) getFilePath(suffix string) string {
 }
 
 func createTables(ctx context.Context, tx *callkernel.Tx) error {
-	_, err := tx.ExecContext(ctx, schema+";"+keyBatchSchema+";"+registerSchema)
+	_, err := tx.ExecContext(ctx, schema+";"+keyBatchSchema+";"+registerSchema+";"+earlyCallSchema)
 	return err
 }
 
@@ -169,6 +170,9 @@ func (a *application) serve(ctx context.Context) error {
 func (a *application) startWorkload(ctx context.Context) error {
 	if a.Mode == sweepMode {
 		return a.sweepReplicatedInstance(ctx)
+	}
+	if a.Topology.isReplicated() {
+		a.readInheritedEarlyCall(ctx)
 	}
 	if a.Mode != drainMode {
 		if err := a.kernel.CancelDrain(ctx); err != nil {

@@ -85,6 +85,8 @@ const (
 	redriveContinuesRun
 	searchFindsCalls
 	crashesDoNotStall
+	waitIsFinalRevision
+	takeoverKeepsReturnedWait
 	// These apply only to failoverTopology.
 	movedCommitsNothing
 	deposedLeaderAnswersNothing
@@ -180,6 +182,8 @@ var promiseTexts = [promiseCount]string{
 	uniqueTimerHolds:             "a unique key has one pending timer, which fires once",
 	redriveContinuesRun:          "a failed call has one re-drive, which keeps its step and repeats no child",
 	searchFindsCalls:             "FindCalls yields exactly a call and its re-drive for their label",
+	waitIsFinalRevision:          "G4 no read shows a call as open once its Wait has returned",
+	takeoverKeepsReturnedWait:    "G4 nor does a read in the next process, whether or not the outcome was committed",
 	movedCommitsNothing:          "ErrMoved means that nothing was committed",
 	deposedLeaderAnswersNothing:  "G4 a kernel answers no read or write that begins after its successor's first commit",
 	deposedLeaderStops:           "a deposed leader executes no handler 2 s after it could have noticed",
@@ -244,7 +248,7 @@ func (r *report) isApplicable(tested promise) bool {
 		return r.topology != failoverTopology
 	case replicaLossKeepsCommits, nothingIsInDoubt, copiesAreRestored, minorityOutageIsTolerated, unknownCommitIsAtomic,
 		registersAreLinearizable, failedUpdatesAreLinearizable, queriesAreLinearizable, signalsArriveInOrder, selectionIsSaved,
-		tickFiresOnce, uniqueTimerHolds, redriveContinuesRun, crashesDoNotStall:
+		tickFiresOnce, uniqueTimerHolds, redriveContinuesRun, crashesDoNotStall, waitIsFinalRevision, takeoverKeepsReturnedWait:
 		return r.topology.isReplicated()
 	case searchFindsCalls:
 		return r.topology.isReplicated() && !hasShortRetention

@@ -34,6 +34,8 @@ const (
 	lookupFailed      eventKind = "lookup_failed"
 	lookupExpired     eventKind = "lookup_expired"
 	waitReturned      eventKind = "wait_returned"
+	earlyWaitReturned eventKind = "early_wait_returned"
+	earlyStatusRead   eventKind = "early_status_read"
 	cancelIssued      eventKind = "cancel_issued" // inside a transaction that may not commit
 	cancelProbed      eventKind = "cancel_probed" // WaitCancel on an id without a cancelCommitted
 	cancelCommitted   eventKind = "cancel_committed"
