@@ -44,6 +44,15 @@ func WithSameInstanceAs(id CallID) CallOption {
 	}}
 }
 
+// WithInstance sends the call to the named instance; see [Directory.ListInstanceNames] and [Method.CallAll]. The call waits while that
+// instance is down or drains, and fails if it leaves the directory. An idempotency key then applies to each instance separately.
+func WithInstance(name string) CallOption {
+	return CallOption{func(call *protocol.CallRequest) error {
+		call.Instance = name
+		return base.ValidateName("instance", name)
+	}}
+}
+
 // WithIdempotencyKey makes a resubmission harmless: another call of the same method on the same
 // instance with this key returns the id of the first, or [ErrIdempotencyConflict] if its routing key
 // or the value of its request differs. The first request is decoded with the current type for that, so a

@@ -161,6 +161,11 @@ func (d *Directory) ListInstances() []Instance {
 	return exportInstances(d.getSnapshot().ListInstances())
 }
 
+// ListInstanceNames returns the sorted names of the instances of service, or nil if d does not have it.
+func (d *Directory) ListInstanceNames(service string) []string {
+	return slices.Clone(d.getSnapshot().ListServiceNames(service))
+}
+
 // getSnapshot returns the current content, which is empty for the zero Directory.
 func (d *Directory) getSnapshot() *directory.Snapshot {
 	if snapshot := d.snapshot.Load(); snapshot != nil {

@@ -99,6 +99,8 @@ type Result[Req, Resp any] struct {
 	CallID  CallID
 	State   State
 	Request Req
+	// Instance is the callee that [Method.CallAll], [WithInstance] or [WithSameInstanceAs] has selected, or empty.
+	Instance string
 	// IsRequestExpired says that Request is zero, because Config.Retention has ended and only an idempotency key keeps the call.
 	IsRequestExpired bool
 	// Response is set in StateDone.
@@ -140,6 +142,7 @@ func (m *Method[Req, Resp]) decodeResponse(call *engine.Call) (response Resp, er
 
 func (m *Method[Req, Resp]) decodeResult(call *engine.Call) (result Result[Req, Resp], err error) {
 	result.CallID, result.State, result.IsRequestExpired = call.ID, call.State, call.IsSummary
+	result.Instance = call.GetOptions().Instance
 	if !call.IsSummary {
 		if result.Request, err = decodePayload[Req](m.options.codec, "request", call.Request.Data); err != nil {
 			return result, err

@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/node"
+	"github.com/gulmarfreight/callkernel/internal/node/forwarding"
 )
 
 // Query is the typed declaration of a read-only request to the instance that owns a key. Caller and callee share it like
@@ -33,6 +34,9 @@ func NewQuery[Req, Resp any](service, name string, options ...MethodOption) *Que
 
 // String returns "SERVICE.NAME".
 func (q *Query[Req, Resp]) String() string { return q.name.String() }
+
+// Service returns the service whose instances answer the query.
+func (q *Query[Req, Resp]) Service() string { return q.name.Service }
 
 // Handle registers the query's handler, which runs like the function of [Kernel.View]. Its context ends when the caller
 // stops waiting. Like every registration, Handle panics after [Kernel.Start], and Start reports any other misuse.
@@ -62,21 +66,21 @@ func (q *Query[Req, Resp]) Handle(k *Kernel, handler func(ctx context.Context, t
 //
 // Run waits for another process, so a transaction function cannot call it. A long handler can, preferably in a step.
 func (q *Query[Req, Resp]) Run(ctx context.Context, k *Kernel, routingKey string, request Req) (response Resp, err error) {
-	return q.run(ctx, k.engine.Node, routingKey, request)
+	return q.run(ctx, k.engine.Node, forwarding.QueryTarget{RoutingKey: routingKey}, request)
 }
 
 // RunAt is [Query.Run] at a node, which need not run any instance.
 func (q *Query[Req, Resp]) RunAt(ctx context.Context, node *Node, routingKey string, request Req) (Resp, error) {
-	return q.run(ctx, node.runtime, routingKey, request)
+	return q.run(ctx, node.runtime, forwarding.QueryTarget{RoutingKey: routingKey}, request)
 }
 
-func (q *Query[Req, Resp]) run(ctx context.Context, runtime *node.Node, routingKey string, request Req) (response Resp, err error) {
+func (q *Query[Req, Resp]) run(ctx context.Context, runtime *node.Node, target forwarding.QueryTarget, request Req) (response Resp, err error) {
 	if q.err != nil {
 		return response, q.err
 	}
 	payload, err := encodePayload(q.options.codec, "request", request)
 	if err == nil {
-		payload, err = runtime.Forwarder.Query(ctx, q.name, routingKey, payload)
+		payload, err = runtime.Forwarder.Query(ctx, q.name, target, payload)
 	}
 	if err != nil {
 		return response, err

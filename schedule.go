@@ -25,6 +25,9 @@ type Schedule struct {
 	Missed MissedPolicy
 	// Overlap applies to a tick whose predecessor's call is still open. Default: SkipOverlap.
 	Overlap OverlapPolicy
+	// EveryInstance makes each instance of the service call the method on itself for each tick, instead of one call for the whole
+	// service. Missed and Overlap then apply to each instance separately. The method must belong to the service, and takes no routing key.
+	EveryInstance bool
 }
 
 // Tick is the request of a call that a [Schedule] makes.
@@ -63,23 +66,33 @@ const (
 
 // DeclareSchedule makes k's service call method once for each tick of declaration, with options. Declare it on every
 // instance of the service: one of them fires the ticks, and failovers, drains and directory changes pass that on. The first
-// tick is the one after the first start with the declaration. The method of a keyed service needs [WithRoutingKey] or [WithAnyInstance].
+// tick is the one after the first start with the declaration. The method of a keyed service needs [WithRoutingKey] or [WithAnyInstance],
+// unless Schedule.EveryInstance is set.
 //
 // To change or remove a schedule, deploy a release that declares it differently or not at all. An instance declares at most
 // 256 schedules. Like every registration, DeclareSchedule panics after [Kernel.Start], and Start reports any other misuse.
 func DeclareSchedule[Resp any](k *Kernel, declaration Schedule, method *Method[Tick, Resp], options ...CallOption) {
 	options = slices.Clone(options)
+	if declaration.EveryInstance {
+		options = append(options, WithInstance(k.instance.Name))
+	}
 	ticks, err := schedule.ParseTicks(declaration.Cron, declaration.Location)
 	declared := &protocol.Schedule{
 		Definition: schedule.Definition{Name: declaration.Name, Ticks: ticks, Missed: declaration.Missed, Overlap: declaration.Overlap},
-		Method:     method.name,
+		Method:     method.name, IsOnEveryInstance: declaration.EveryInstance,
 		FillRequest: func(request *protocol.CallRequest, tick time.Time) error {
 			return method.fillCall(request, Tick{Schedule: declaration.Name, Time: tick}, options)
 		},
 	}
 	sample := &declared.Sample
-	if err = cmp.Or(err, declared.Validate(), declared.FillRequest(sample, time.Unix(0, 0).UTC())); err == nil && sample.IdempotencyKey != "" {
+	switch err = cmp.Or(err, declared.Validate(), declared.FillRequest(sample, time.Unix(0, 0).UTC())); {
+	case err != nil:
+	case sample.IdempotencyKey != "":
 		err = base.Errorf(CodeInvalidArgument, "WithIdempotencyKey would give all ticks the same key")
+	case sample.Instance != "" && sample.RoutingKey != "":
+		err = base.Errorf(CodeInvalidArgument, "EveryInstance and WithInstance exclude WithRoutingKey")
+	case declaration.EveryInstance && method.name.Service != k.instance.Service:
+		err = base.Errorf(CodeInvalidArgument, "EveryInstance needs a method of service %s; let its handler use CallAll for %s", k.instance.Service, method)
 	}
 	if err != nil {
 		err = fmt.Errorf("schedule %q: %w", declaration.Name, err)

@@ -131,12 +131,14 @@ func writeError(writer http.ResponseWriter, err error) {
 	if statusCode == http.StatusServiceUnavailable || statusCode == http.StatusTooManyRequests {
 		writer.Header().Set("Retry-After", "1")
 	}
-	_ = writeJSON(writer, statusCode, errorBody{readErr.id, shown}) // An error is always JSON.
+	instanceErr, _ := errors.AsType[instanceError](err)
+	_ = writeJSON(writer, statusCode, errorBody{readErr.id, instanceErr.instance, shown}) // An error is always JSON.
 }
 
 type errorBody struct {
-	ID    callkernel.CallID `json:"id,omitzero"`
-	Error *base.Error       `json:"error"`
+	ID       callkernel.CallID `json:"id,omitzero"`
+	Instance string            `json:"instance,omitzero"`
+	Error    *base.Error       `json:"error"`
 }
 
 // convertError hides the text of an error that a handler did not give a code, which can hold SQL, addresses or a stack.

@@ -50,7 +50,7 @@ func runWithTimeout[T any](ctx context.Context, operation func(context.Context) 
 func (h *handler) getStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
 	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
 	// A call whose retention has ended has no client, so its id gets CodeExpired whoever asks.
-	if err == nil && (h.methods[status.Method] == nil || !canAccess(getClient(ctx), status)) || base.GetCode(err) == base.CodeUnknownCall {
+	if err == nil && (h.findResponseReader(status.Method) == nil || !canAccess(getClient(ctx), status)) || base.GetCode(err) == base.CodeUnknownCall {
 		return callkernel.Status{}, base.Errorf(base.CodeUnknownCall, "no exposed method has a call with id %s for this client", id)
 	}
 	return status, err
@@ -74,7 +74,7 @@ func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (c
 		return described, nil
 	}
 	response, err := runWithTimeout(ctx, func(ctx context.Context) (any, error) {
-		return h.methods[status.Method].readResponse(ctx, h.node, status.CallID)
+		return h.findResponseReader(status.Method)(ctx, h.node, status.CallID)
 	})
 	if err != nil {
 		return described, callReadError{err, status.CallID}
@@ -112,38 +112,58 @@ func (h *handler) writeCall(writer http.ResponseWriter, request *http.Request, s
 }
 
 func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request) error {
-	ctx, route := request.Context(), h.methods[request.PathValue("method")]
+	var submit submitFunc[callkernel.CallID]
+	if route := h.methods[request.PathValue("method")]; route != nil {
+		submit = route.submit
+	}
+	id, wait, err := submitRequest(h, writer, request, submit, false)
+	if err != nil {
+		return err
+	}
+	status, err := h.getSubmittedStatus(request.Context(), id)
+	if err != nil {
+		return err
+	}
+	return h.writeCall(writer, request, h.waitUntilFinal(request.Context(), status, wait))
+}
+
+// getSubmittedStatus checks no client: the key has shown that the call is this one's, also if an earlier release has stored none.
+func (h *handler) getSubmittedStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
+	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
+	if err != nil {
+		return status, callReadError{err, id}
+	}
+	return status, nil
+}
+
+// submitRequest passes request to submit, which is nil for a method that is not exposed. It also returns the parameter "wait".
+func submitRequest[Submitted any](
+	h *handler, writer http.ResponseWriter, request *http.Request, submit submitFunc[Submitted], isForAllInstances bool,
+) (submitted Submitted, wait time.Duration, _ error) {
+	ctx := request.Context()
 	durations, durationErr := readDurations(request, "wait", "timeout")
 	key, keyErr := readIdempotencyKey(request)
 	options := []callkernel.CallOption{callkernel.WithLabel(record.ClientLabel, getClient(ctx))}
-	lookUpKey := h.newCallKeyLookup(request.PathValue("method"), key, options)
-	if route == nil {
-		return confirmRefusal(ctx, base.Errorf(base.CodeUnknownMethod, "method %.300q is not exposed", request.PathValue("method")), nil, lookUpKey)
+	lookUpKey := h.newCallKeyLookup(request.PathValue("method"), key, options, isForAllInstances)
+	if submit == nil {
+		refusal := base.Errorf(base.CodeUnknownMethod, "method %.300q is not exposed", request.PathValue("method"))
+		return submitted, 0, confirmRefusal(ctx, refusal, nil, lookUpKey)
 	}
 	if err := cmp.Or(durationErr, keyErr); err != nil {
-		return err
+		return submitted, 0, err
 	}
 	body, err := h.bodies.readBody(writer, request)
 	if err != nil {
-		return err
+		return submitted, 0, err
 	}
+	defer body.release() // A wait for the call does not need it.
 	if timeout := durations["timeout"]; timeout != 0 {
 		options = append(options, callkernel.WithTimeout(timeout))
 	}
-	id, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CallID, error) {
-		defer body.release() // A wait for the call does not need it.
-		id, err := route.submit(ctx, h.node, key, body, options)
-		return id, confirmRefusal(ctx, err, body, lookUpKey)
-	})
-	if err != nil {
-		return err
-	}
-	// The key has shown that the call is this client's, also if an earlier release has stored no client.
-	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
-	if err != nil {
-		return callReadError{err, id}
-	}
-	return h.writeCall(writer, request, h.waitUntilFinal(ctx, status, durations["wait"]))
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	submitted, err = submit(ctx, h.node, key, body, options)
+	return submitted, durations["wait"], confirmRefusal(ctx, err, body, lookUpKey)
 }
 
 func (h *handler) serveGet(writer http.ResponseWriter, request *http.Request) error {

@@ -18,6 +18,9 @@ type handler struct {
 	methods map[string]*methodRoute
 	signals map[string]*signalRoute
 	queries map[string]*queryRoute
+	// methodsOnAll and queriesOnAll address every instance.
+	methodsOnAll map[string]*methodOnAllRoute
+	queriesOnAll map[string]*queryOnAllRoute
 }
 
 // NewHandler returns a handler for the paths /calls/ and /queries/. It serves only what routes expose, and hides the calls
@@ -29,6 +32,7 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 	h := &handler{
 		node: node, bodies: newBodyLimiter(int64(cmp.Or(node.Config().MaxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes))),
 		methods: map[string]*methodRoute{}, signals: map[string]*signalRoute{}, queries: map[string]*queryRoute{},
+		methodsOnAll: map[string]*methodOnAllRoute{}, queriesOnAll: map[string]*queryOnAllRoute{},
 	}
 	for _, route := range routes {
 		err = errors.Join(err, route.addTo(h))
@@ -44,6 +48,8 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 		"POST /calls/{id}/cancel":         h.serveCancel,
 		"POST /calls/{id}/signals/{name}": h.serveSignal,
 		"POST /queries/{name}":            h.serveQuery,
+		"POST /calls/{method}/all":        h.serveSubmitAll,
+		"POST /queries/{name}/all":        h.serveQueryOnAll,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {

@@ -51,13 +51,17 @@ func convertLookupError(err error) error {
 }
 
 // newCallKeyLookup uses two options that exclude each other.
-func (h *handler) newCallKeyLookup(method, key string, options callOptions) keyLookup {
+func (h *handler) newCallKeyLookup(method, key string, options callOptions, isForAllInstances bool) keyLookup {
 	return func(ctx context.Context) (err error) {
 		exclusive := append(slices.Clip(options), callkernel.WithRoutingKey(key), callkernel.WithSameInstanceAs(callkernel.CallID{Epoch: 1, Counter: 1}))
 		for offset, character := range method { // Both names can contain a dot.
 			if character == '.' && offset <= base.MaxNameBytes && err == nil && h.hasService(method[:offset]) {
 				lookup := callkernel.NewMethod[[]byte, []byte](method[:offset], method[offset+1:], callkernel.WithCodec(callkernel.BytesCodec{}))
-				_, err = lookup.Submit(ctx, h.node, key, nil, exclusive...)
+				if isForAllInstances {
+					_, err = lookup.SubmitAll(ctx, h.node, key, nil, exclusive...)
+				} else {
+					_, err = lookup.Submit(ctx, h.node, key, nil, exclusive...)
+				}
 				err = convertLookupError(err)
 			}
 		}

@@ -20,10 +20,31 @@ func addRoute[T any](routes map[string]*T, kind, name string, route *T) error {
 
 type callOptions = []callkernel.CallOption
 
+type submitFunc[Submitted any] func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options callOptions) (Submitted, error)
+
 type methodRoute struct {
 	name         string
-	submit       func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options callOptions) (callkernel.CallID, error)
-	readResponse func(context.Context, *callkernel.Node, callkernel.CallID) (any, error)
+	submit       submitFunc[callkernel.CallID]
+	readResponse responseReader
+}
+
+type responseReader func(context.Context, *callkernel.Node, callkernel.CallID) (any, error)
+
+func newResponseReader[Req, Resp any](method *callkernel.Method[Req, Resp]) responseReader {
+	return func(ctx context.Context, node *callkernel.Node, id callkernel.CallID) (any, error) {
+		return method.WaitAt(ctx, node, id)
+	}
+}
+
+// findResponseReader returns nil unless a route exposes method.
+func (h *handler) findResponseReader(method string) responseReader {
+	if route := h.methods[method]; route != nil {
+		return route.readResponse
+	}
+	if route := h.methodsOnAll[method]; route != nil {
+		return route.readResponse
+	}
+	return nil
 }
 
 func (r *methodRoute) addTo(h *handler) error { return addRoute(h.methods, "method", r.name, r) }
@@ -43,9 +64,7 @@ func ExposeMethod[Req, Resp any](method *callkernel.Method[Req, Resp], getRoutin
 			}
 			return method.Submit(ctx, node, key, request, options...)
 		},
-		readResponse: func(ctx context.Context, node *callkernel.Node, id callkernel.CallID) (any, error) {
-			return method.WaitAt(ctx, node, id)
-		},
+		readResponse: newResponseReader(method),
 	}
 }
 

@@ -117,7 +117,19 @@ func appendTableCell(line []byte, cell any) []byte {
 // needsQuotes reports whether text would look like another value in a table, or could control the terminal.
 func needsQuotes(text string) bool {
 	return text == "" || text == "NULL" || text[0] == '"' || strings.HasPrefix(text, "x'") || strings.TrimSpace(text) != text ||
-		strings.ContainsFunc(text, func(character rune) bool { return character == utf8.RuneError || !unicode.IsGraphic(character) })
+		strings.ContainsFunc(text[countPlainBytes(text):], func(character rune) bool {
+			return character == utf8.RuneError || !unicode.IsGraphic(character)
+		})
+}
+
+// countPlainBytes returns the length of the prefix of text that no format escapes. Most text is only that, and needs no table lookups.
+func countPlainBytes(text string) int {
+	for index := range len(text) {
+		if character := text[index]; character < ' ' || character > '~' || character == '"' || character == '\\' {
+			return index
+		}
+	}
+	return len(text)
 }
 
 // writeCSV quotes text and nothing else, so that it differs from NULL, which is empty, from numbers and from blobs. encoding/csv cannot do that.
@@ -185,8 +197,9 @@ func appendJSONValue(line []byte, cell any) []byte {
 
 // appendJSONString escapes the same characters as writeJSON.
 func appendJSONString(line []byte, text string) []byte {
-	line = append(line, '"')
-	for _, character := range text {
+	plainBytes := countPlainBytes(text)
+	line = append(append(line, '"'), text[:plainBytes]...)
+	for _, character := range text[plainBytes:] {
 		switch {
 		case character == '"' || character == '\\':
 			line = append(line, '\\', byte(character))

@@ -52,7 +52,11 @@ func listSchedules(instances []InstanceStatus) []Schedule {
 	schedules := map[string]Schedule{}
 	for _, instance := range instances {
 		for _, stats := range instance.Result.Schedules {
-			if key := instance.Service + " " + stats.Name; !schedules[key].IsFiring {
+			key := instance.Service + " " + stats.Name
+			if stats.IsOnEveryInstance {
+				key += " " + stats.Owner
+			}
+			if !schedules[key].IsFiring {
 				schedules[key] = Schedule{stats, instance.Service}
 			}
 		}

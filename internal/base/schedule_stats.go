@@ -10,6 +10,8 @@ type ScheduleStats struct {
 	Method   string `json:"method"`
 	// Owner is the instance that fires the ticks according to this instance's directory.
 	Owner string `json:"owner"`
+	// IsOnEveryInstance says that each instance is the owner of its own ticks.
+	IsOnEveryInstance bool `json:"every_instance,omitzero"`
 	// IsFiring says that this instance fires them now. The remaining fields are set only then.
 	IsFiring bool `json:"firing"`
 	// LastTickAt and LastCall describe the latest tick that this instance has fired.

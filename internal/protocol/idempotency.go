@@ -49,6 +49,9 @@ func (r *CallRequest) RecordOwner() {
 func (m *Machine) findCallKey(draft *Draft, request *CallRequest) (name string, first record.KeyRecord, found bool, _ error) {
 	request.RecordOwner()
 	sharedName := request.Method.Service + "/" + request.Method.Name + "/" + request.IdempotencyKey
+	if request.Instance != "" { // One key serves the calls to all instances.
+		sharedName = "!instance/" + request.Instance + "/" + sharedName
+	}
 	client, hasLabel := request.Labels[record.ClientLabel]
 	if !hasLabel || client == record.AnyClient {
 		first, found = m.loadKey(draft, sharedName)

@@ -36,6 +36,9 @@ func (t TimeSpec) resolve(now base.WallTime) base.WallTime {
 	return t.absolute
 }
 
+// AllInstances is the CallRequest.Instance of a submission that makes one call to each instance. No instance can have this name.
+const AllInstances = "*"
+
 // CallRequest holds an application's arguments for a new call or timer.
 type CallRequest struct {
 	Method  base.MethodName
@@ -49,6 +52,8 @@ type CallRequest struct {
 	FieldHashes    []byte
 	RoutingKey     string
 	SameInstanceAs base.CallID
+	// Instance is the only instance that may run the call, or AllInstances.
+	Instance string
 	// AllowsAnyInstance waives the routing key of a keyed service. It is not forwarded: the submitting node calls CheckRoutingKey.
 	AllowsAnyInstance bool
 	IdempotencyKey    string
@@ -110,7 +115,7 @@ func (r *CallRequest) SetSubmitTime(monotonic time.Duration) {
 
 // CheckRoutingKey returns an error if the service of the request needs a routing key, and nothing else selects an instance.
 func (r *CallRequest) CheckRoutingKey(snapshot *directory.Snapshot, limits *base.Limits) error {
-	if r.RoutingKey != "" || !r.SameInstanceAs.IsZero() || r.AllowsAnyInstance {
+	if r.RoutingKey != "" || !r.SameInstanceAs.IsZero() || r.Instance != "" || r.AllowsAnyInstance {
 		return nil
 	}
 	service, _ := snapshot.GetService(r.Method.Service)

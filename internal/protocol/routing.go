@@ -23,6 +23,11 @@ func (m *Machine) resolveTarget(draft *Draft, request *CallRequest) (wire.Shard,
 	switch {
 	case len(m.directory.ListServiceNames(service)) == 0:
 		return 0, "", base.Errorf(base.CodeUnknownService, "the directory has no instance of service %s", service)
+	case request.Instance != "" && (request.RoutingKey != "" || !request.SameInstanceAs.IsZero()):
+		return 0, "", base.Errorf(base.CodeInvalidArgument, "a call to a named instance or to every instance takes neither WithRoutingKey "+
+			"nor WithSameInstanceAs")
+	case request.Instance != "":
+		return wire.NoShard, request.Instance, m.directory.CheckInstance(service, request.Instance)
 	case request.RoutingKey != "" && !request.SameInstanceAs.IsZero():
 		return 0, "", base.Errorf(base.CodeInvalidArgument, "WithRoutingKey and WithSameInstanceAs exclude each other")
 	case request.RoutingKey != "":

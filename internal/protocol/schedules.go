@@ -26,6 +26,8 @@ const (
 type Schedule struct {
 	schedule.Definition
 	Method base.MethodName
+	// IsOnEveryInstance makes each instance fire the ticks for itself, with its own cursor.
+	IsOnEveryInstance bool
 	// FillRequest sets the method, the payload and the options of the call for tick.
 	FillRequest func(request *CallRequest, tick time.Time) error
 	// Sample is the result of FillRequest for an arbitrary tick.
@@ -100,6 +102,9 @@ func (m *Machine) ownsSchedules() bool {
 // mayFireTicks is false once only the ticks' own work could keep a drain from ending.
 func (m *Machine) mayFireTicks() bool { return !m.meta.Draining || m.hasWorkFromBeforeDrain() }
 
+// isOwnSchedule reports whether this instance fires the ticks of s.
+func (m *Machine) isOwnSchedule(s *Schedule) bool { return s.IsOnEveryInstance || m.ownsSchedules() }
+
 func (m *Machine) hasWorkFromBeforeDrain() bool {
 	first := cmp.Or(m.storage.FindFirstEviction(0), math.MaxInt64)
 	for id := range m.runs {
@@ -132,7 +137,7 @@ func (m *Machine) isUnorderedCallOpen(id base.CallID) bool {
 func (m *Machine) getTickTime() base.WallTime { return m.clock.GetSettledTime(m.now.Wall) }
 
 func (m *Machine) advanceSchedules() {
-	if len(m.schedules.declared) == 0 || m.schedules.timer.isArmed() || !m.ownsSchedules() || m.stopping {
+	if m.schedules.timer.isArmed() || !slices.ContainsFunc(m.schedules.declared, m.isOwnSchedule) || m.stopping {
 		return
 	}
 	delay := tickRetryDelay
@@ -142,7 +147,9 @@ func (m *Machine) advanceSchedules() {
 				"step", time.Duration(m.now.Wall-m.getTickTime()), "timeout", deadlineclock.SettleTime)
 		}
 		for _, s := range m.schedules.declared {
-			delay = min(delay, m.advanceSchedule(s))
+			if m.isOwnSchedule(s) {
+				delay = min(delay, m.advanceSchedule(s))
+			}
 		}
 	}
 	m.armScheduleTimer(delay)
@@ -213,7 +220,10 @@ func (m *Machine) getScheduleStats() (list []base.ScheduleStats) {
 	for _, s := range m.schedules.declared {
 		stats := base.ScheduleStats{
 			Name: s.Name, Cron: s.Ticks.Expression, TimeZone: s.Ticks.GetLocation().String(), Method: s.Method.String(),
-			Owner: m.directory.GetScheduleOwner(m.self.Service), IsFiring: m.isReady() && m.ownsSchedules() && m.mayFireTicks(),
+			Owner: m.directory.GetScheduleOwner(m.self.Service), IsFiring: m.isReady() && m.isOwnSchedule(s) && m.mayFireTicks(),
+		}
+		if s.IsOnEveryInstance {
+			stats.Owner, stats.IsOnEveryInstance = m.self.Name, true
 		}
 		if stats.IsFiring {
 			current := s.GetRecord(m.meta.Schedules, m.getTickTime())

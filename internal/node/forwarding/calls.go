@@ -24,13 +24,26 @@ const (
 // Submit commits call on the instance that owns its idempotency key, and returns a call with at least its id. With
 // awaitsResult, another node answers with the final state and the response of a call that ends soon, which saves a request.
 func (f *Forwarder) Submit(ctx context.Context, call *protocol.CallRequest, awaitsResult bool) (engine.Call, error) {
+	answer, err := f.submitToKeyOwner(ctx, call, awaitsResult)
+	if err == nil {
+		err = f.noteSubmittedCall(ctx, answer.call.ID, answer.instance)
+	}
+	return answer.call, err
+}
+
+func (f *Forwarder) noteSubmittedCall(ctx context.Context, id base.CallID, owner string) error {
+	f.RememberOwner(id.Epoch, owner)
+	return engine.NoteSubmittedCall(ctx, id, owner)
+}
+
+func (f *Forwarder) submitToKeyOwner(ctx context.Context, call *protocol.CallRequest, awaitsResult bool) (*response, error) {
 	if err := cmp.Or(
 		engine.CheckOutsideTransaction(ctx),
 		checkKeyedPayloadSize("request", call.Payload, f.options.Limits.MaxPayloadBytes),
 		call.CheckRoutingKey(f.options.GetDirectory(), &f.options.Limits),
 		f.checkHookIsDeclared(call.Method),
 	); err != nil {
-		return engine.Call{}, err
+		return new(response), err
 	}
 	engine.MarkCompensation(ctx, call)
 	call.RequiresResultHook = slices.Contains(f.options.ResultHooks, call.Method)
@@ -40,17 +53,12 @@ func (f *Forwarder) Submit(ctx context.Context, call *protocol.CallRequest, awai
 	service := f.options.Service
 	owner, hasOwner := f.options.GetDirectory().GetKeyOwner(service, directory.GetShard(call.IdempotencyKey))
 	if !hasOwner {
-		return engine.Call{}, base.Errorf(base.CodeInvalidArgument,
+		return new(response), base.Errorf(base.CodeInvalidArgument,
 			`Submit needs "instances" or "shards" for service %q in the directory, so that a key keeps its owner when a node is added`, service)
 	}
 	call.IsAwaitedByRedrive = engine.IsAwaitedByRedrive(ctx, owner)
 	awaitsResult = awaitsResult && f.host.GetLeader(owner).Node != f.options.Node
-	answer, err := f.sendRequest(ctx, &request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
-	if err == nil {
-		f.RememberOwner(answer.call.ID.Epoch, answer.instance)
-		err = engine.NoteSubmittedCall(ctx, answer.call.ID, answer.instance)
-	}
-	return answer.call, err
+	return f.sendRequest(ctx, &request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
 }
 
 // Cancel commits a cancel request on the instance that made the call id.

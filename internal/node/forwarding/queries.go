@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,9 +116,9 @@ func newQueryTable(f *Forwarder) requestTable {
 	return table
 }
 
-// Query asks the instance that owns routingKey, and repeats that through failovers until its timeout.
-func (f *Forwarder) Query(ctx context.Context, name base.MethodName, routingKey string, payload []byte) ([]byte, error) {
-	if err := cmp.Or(engine.CheckOutsideTransaction(ctx), base.ValidateKey("routing key", routingKey)); err != nil {
+// Query asks the instance of target, and repeats that through failovers until its timeout.
+func (f *Forwarder) Query(ctx context.Context, name base.MethodName, target QueryTarget, payload []byte) ([]byte, error) {
+	if err := engine.CheckOutsideTransaction(ctx); err != nil {
 		return nil, err
 	}
 	if err := record.CheckSize("request", len(payload), f.options.Limits.MaxPayloadBytes); err != nil {
@@ -133,7 +132,7 @@ func (f *Forwarder) Query(ctx context.Context, name base.MethodName, routingKey 
 		ctx, cancel = base.WithTimeout(ctx, f.scheduler, defaultQueryTimeout)
 		defer cancel()
 	}
-	message := request{kind: kindQuery, call: protocol.CallRequest{Method: name, RoutingKey: routingKey, Payload: payload}}
+	message := request{kind: kindQuery, call: protocol.CallRequest{Method: name, RoutingKey: target.RoutingKey, Payload: payload}}
 	message.call.Deadline = protocol.NewRelativeTime(timeout)
 	engine.InterceptCall(ctx, f.options.Interceptor, &message.call, f.options.Logger.Warn)
 	if engine.IsInsideFunction(ctx) {
@@ -142,7 +141,7 @@ func (f *Forwarder) Query(ctx context.Context, name base.MethodName, routingKey 
 	lastProblem := "it has not answered"
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		var err error
-		if message.instance, err = f.findKeyOwner(name.Service, routingKey); err != nil {
+		if message.instance, err = f.findQueryTarget(name.Service, target); err != nil {
 			return nil, err
 		}
 		answer := f.queries.forward(ctx, &message, message.instance)
@@ -248,8 +247,10 @@ func (f *Forwarder) runQuery(
 	admission := query.admissions[database.GetQueryDepth(ctx)]
 	executionCtx, endExecution := engine.InterceptExecution(ctx, f.options.Interceptor, info, f.options.Logger.Warn)
 	err = f.runAdmittedView(executionCtx, kernel, admission, func(ctx context.Context, tx *engine.Tx) error {
-		if err := f.checkShardIsOwned(tx, message.instance, directory.GetShard(message.call.RoutingKey)); err != nil {
-			return err
+		if key := message.call.RoutingKey; key != "" { // A query without one has named its instance.
+			if err := f.checkShardIsOwned(tx, message.instance, directory.GetShard(key)); err != nil {
+				return err
+			}
 		}
 		hasRun = true
 		encoded, handlerErr = query.buildResponse(ctx, f.scheduler, tx, message.call.Payload)

@@ -20,15 +20,30 @@ func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
 		Metadata: map[string]string{"a": "b"}, Labels: map[string]string{"c": "d"}, Start: protocol.NewAbsoluteTime(time.Unix(4, 0)),
 		Deadline: protocol.NewRelativeTime(time.Second), Detached: true, IsCompensation: true, Compensates: base.CallID{Epoch: 5, Counter: 6},
 		RequiresResultHook: true, FieldHashes: []byte{8}, MayRepeat: true, IsAwaitedByRedrive: true,
-		Submitter: base.CallID{Epoch: 9, Counter: 10},
+		Submitter: base.CallID{Epoch: 9, Counter: 10}, Instance: "trucks.2",
 	}}
 	for field, value := range reflect.ValueOf(sent.call).Fields() {
 		isLocal := slices.Contains([]string{"AllowsAnyInstance", "TimeoutExcludesQueue", "submitTime", "hasSubmitTime"}, field.Name)
 		require.Equal(t, isLocal, value.IsZero(), "the sample must set field %s", field.Name)
 	}
-	received, err := decodeRequest(sent.encode())
+	for _, instance := range []string{sent.call.Instance, ""} {
+		sent.call.Instance = instance
+		received, err := decodeRequest(sent.encode())
+		require.NoError(t, err)
+		require.Equal(t, sent, received)
+	}
+}
+
+// The decoder treats an unassigned kind as that of wire version 5 treats kindSubmitToInstance.
+func TestEarlierReleaseDecodesSubmitToInstanceAsAnUnknownKind(t *testing.T) {
+	const kindOffset, unassignedKind = 1, 100
+	sent := request{id: 7, kind: kindSubmit, call: protocol.CallRequest{Payload: []byte("payload"), Instance: protocol.AllInstances}}
+	frame := sent.encode()
+	require.EqualValues(t, kindSubmitToInstance, frame[kindOffset])
+	frame[kindOffset] = unassignedKind
+	received, err := decodeRequest(frame)
 	require.NoError(t, err)
-	require.Equal(t, sent, received)
+	require.Equal(t, request{id: 7, kind: unassignedKind}, received)
 }
 
 func TestNoErrorDeniesPossibleCommit(t *testing.T) {

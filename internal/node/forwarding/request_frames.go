@@ -32,6 +32,9 @@ const (
 	kindProbe
 	// kindFindCompensation returns the results of engine.Engine.FindCompensation for callID, as the id and state of a call.
 	kindFindCompensation
+	// kindSubmitToInstance is the encoding of a kindSubmit whose call has an Instance. A node of wire version 5 would ignore that field, and
+	// instead refuses this kind.
+	kindSubmitToInstance
 )
 
 // request is an operation on an instance that another node may run.
@@ -147,6 +150,16 @@ func (r *request) codeFields(c *binenc.Coder) {
 	c.CallID(&r.callID)
 	binenc.Uint(c, &r.condition.MinRevision)
 	binenc.Uint(c, &r.payloads)
+	if r.kind == kindSubmitToInstance {
+		// Wire version 5 must be able to decode the optional fields of an unknown kind, and ignores what follows them.
+		c.Bytes(new([]byte))
+		c.Bool(new(bool))
+		binenc.Slice(c, new([]uint64), binenc.Fixed64)
+		new(requestSuffix).codeFields(c)
+		binenc.String(c, &r.call.Instance)
+		r.call.CodeFields(c)
+		r.kind = kindSubmit
+	}
 }
 
 // encode appends the kind of a read's condition, or the optional fields of another request. Those start with the header of the
@@ -154,6 +167,9 @@ func (r *request) codeFields(c *binenc.Coder) {
 // the receiver would reset it.
 func (r *request) encode() []byte {
 	sent, encoder := *r, binenc.NewEncoder(nil)
+	if r.kind == kindSubmit && r.call.Instance != "" {
+		sent.kind = kindSubmitToInstance
+	}
 	suffix := r.getSuffix()
 	hasSuffix := suffix != requestSuffix{}
 	if sent.codeFields(&encoder); r.kind == kindRead {

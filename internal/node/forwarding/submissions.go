@@ -6,8 +6,25 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
+
+// submission is the result of the transaction of a kindSubmit. Unless it is accepted, formerOwners may have its key.
+type submission struct {
+	id           base.CallID
+	isAccepted   bool
+	formerOwners []record.FormerOwner
+	// encodedCalls belongs to a call to protocol.AllInstances.
+	encodedCalls []byte
+}
+
+func submitCall(tx *engine.Tx, call *protocol.CallRequest, askedOwners []record.FormerOwner) (result submission, err error) {
+	if result.isAccepted, result.formerOwners = tx.CheckSubmission(call, askedOwners); result.isAccepted {
+		result.id, err = tx.CallWithoutInterceptor(call)
+	}
+	return result, err
+}
 
 // executeSubmit executes a request of kindSubmit. If release b445def9 has moved its key's shard, a former owner may have the call.
 func (f *Forwarder) executeSubmit(ctx context.Context, running *engine.Engine, message *request) (response, error) {
@@ -15,14 +32,12 @@ func (f *Forwarder) executeSubmit(ctx context.Context, running *engine.Engine, m
 	undeclaredErr := f.checkHookIsDeclared(message.call.Method)
 	var askedOwners []record.FormerOwner
 	for {
-		var result struct {
-			id           base.CallID
-			isAccepted   bool
-			formerOwners []record.FormerOwner
-		}
+		var result submission
 		err := running.UpdateForRequest(ctx, engine.GetMethodSource(message.call.Method), func(_ context.Context, tx *engine.Tx) (err error) {
-			if result.isAccepted, result.formerOwners = tx.CheckSubmission(&message.call, askedOwners); result.isAccepted {
-				result.id, err = tx.CallWithoutInterceptor(&message.call)
+			if message.call.Instance == protocol.AllInstances {
+				result, err = submitToAllInstances(tx, &message.call, askedOwners)
+			} else {
+				result, err = submitCall(tx, &message.call, askedOwners)
 			}
 			if err == nil && tx.HasNewCalls() { // A repeated request gets its first call, since the refusal would deny that.
 				return undeclaredErr
@@ -34,7 +49,7 @@ func (f *Forwarder) executeSubmit(ctx context.Context, running *engine.Engine, m
 		case err != nil:
 			return answer, err
 		case result.isAccepted:
-			answer.call.ID = result.id
+			answer.call.ID, answer.call.Response.Data = result.id, result.encodedCalls
 			return answer, nil
 		case len(result.formerOwners) == 0:
 			return response{lacksKey: true}, base.Errorf(base.CodeMoved,
