@@ -48,17 +48,14 @@ func (r *Reader) Download(ctx context.Context, target Target, path string, byteC
 		return Download{}, err
 	}
 	totalBytes.Store(plan.Bytes)
-	state, err := r.Restore(ctx, plan, path, func(added int64) { byteCount.Add(added) })
+	_, err = r.Restore(ctx, plan, path, func(added int64) { byteCount.Add(added) })
 	result := Download{CompleteUntil: plan.CompleteUntil.UTC(), Warning: plan.Warning}
 	if err != nil || target.At.IsZero() {
 		return result, err
 	}
-	var last segment
-	if plan, err = r.PlanRestore(ctx, Target{Instance: target.Instance, AllowsEarlier: true}); err == nil {
-		last, err = plan.client.getSegment(ctx, plan.segments[len(plan.segments)-1].segmentName)
-	}
-	if last.generation > state.Generation {
-		result.LaterGeneration = last.generation
+	end, err := r.PlanRestore(ctx, Target{Instance: target.Instance, AllowsEarlier: true})
+	if err == nil && end.generation > plan.generation {
+		result.LaterGeneration = end.generation
 	}
 	if IsUnreadable(err) {
 		return result, nil // The damage may be why an earlier state is restored.

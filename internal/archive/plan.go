@@ -10,9 +10,6 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// maxUnreachableCount bounds the segments beyond a break that a search lists. Only those of a deposed leader can precede the continuation.
-const maxUnreachableCount = listPageSize
-
 // ErrAfterEnd is in the error for a time that follows the end of the archive, which can still grow.
 var ErrAfterEnd = errors.New("it follows the end of the archive")
 
@@ -38,17 +35,7 @@ type Plan struct {
 	client   instanceClient
 	base     baseName
 	manifest manifest
-	// segments has at least one element. The first one includes the start of base, and the last one its end.
-	segments []listedSegment
-}
-
-// segmentPath is the result of findPath.
-type segmentPath struct {
-	segments []listedSegment
-	// hasLaterCommit says that the last of segments ends after the requested time.
-	hasLaterCommit bool
-	// next is the first segment beyond a break after segments, or nil.
-	next *segmentName
+	segmentPath
 }
 
 // PlanRestore finds the state of target. It fails with CodeExpired if the archive does not cover the time, and with CodeCorrupt if it has
@@ -69,18 +56,17 @@ func (r *Reader) PlanRestore(ctx context.Context, target Target) (*Plan, error) 
 			target.Instance, FormatTime(target.At), formatWallTime(bases[0].time))
 	}
 	latest := candidates[len(candidates)-1]
-	plan, path, err := c.planFromBase(ctx, target, latest)
+	plan, err := c.planFromBase(ctx, target, latest)
 	if base.GetCode(err) == base.CodeCorrupt {
-		plan, path, err = c.planFromEarlierBase(ctx, target, latest, err)
+		plan, err = c.planFromEarlierBase(ctx, target, latest, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	err = r.checkCoverage(ctx, plan, path, bases)
+	err = r.checkCoverage(ctx, plan, bases)
 	if code := base.GetCode(err); code == base.CodeCorrupt || code == base.CodeExpired {
 		if !target.AllowsEarlier {
-			return nil, base.Errorf(code, "%w. To restore the state of %s instead, pass --allow-earlier",
-				errors.Unwrap(err), FormatTime(plan.CompleteUntil))
+			return nil, base.Errorf(code, "%w. To restore the state of %s instead, pass --allow-earlier", errors.Unwrap(err), FormatTime(plan.CompleteUntil))
 		}
 		plan.Warning, err = errors.Unwrap(err).Error(), nil
 	}
@@ -88,92 +74,55 @@ func (r *Reader) PlanRestore(ctx context.Context, target Target) (*Plan, error) 
 }
 
 // planFromBase fails with CodeCorrupt if the manifest of b is damaged, or the segments of its period are missing.
-func (c instanceClient) planFromBase(ctx context.Context, target Target, b baseName) (*Plan, segmentPath, error) {
+func (c instanceClient) planFromBase(ctx context.Context, target Target, b baseName) (*Plan, error) {
 	loaded, err := c.getManifest(ctx, b)
 	if err != nil {
-		return nil, segmentPath{}, err
+		return nil, err
 	}
 	path, err := c.findPath(ctx, b, base.NewWallTime(target.At))
 	if err != nil {
-		return nil, path, err
+		return nil, err
 	}
-	if len(path.segments) == 0 || path.getEnd().last < b.end {
-		return nil, path, base.Errorf(base.CodeCorrupt, "the archive is incomplete: the base copy of instance %s from %s lacks the commits of its period",
-			c.instance, formatWallTime(b.time))
-	}
-	plan := &Plan{Bytes: loaded.size, target: target, client: c, base: b, manifest: loaded, segments: path.segments}
+	plan := &Plan{Bytes: loaded.size, target: target, client: c, base: b, manifest: loaded, segmentPath: path}
 	for _, listed := range path.segments {
 		plan.Bytes += listed.size
 	}
-	return plan, path, nil
+	return plan, nil
 }
 
 // planFromEarlierBase replaces the base damaged, whose error is cause, with the one before it. It returns cause unless the segments lead from
 // that one past damaged, or target allows an earlier state.
-func (c instanceClient) planFromEarlierBase(ctx context.Context, target Target, damaged baseName, cause error) (*Plan, segmentPath, error) {
+func (c instanceClient) planFromEarlierBase(ctx context.Context, target Target, damaged baseName, cause error) (*Plan, error) {
 	bases, err := c.listBases(ctx)
 	if err != nil {
-		return nil, segmentPath{}, err
+		return nil, err
 	}
 	index := slices.Index(bases, damaged)
 	if index < 1 {
-		return nil, segmentPath{}, cause
+		return nil, cause
 	}
-	plan, path, err := c.planFromBase(ctx, target, bases[index-1])
-	if err != nil || !target.AllowsEarlier && (plan.base.history != damaged.history || path.getEnd().last < damaged.end) {
-		return nil, path, cause
+	plan, err := c.planFromBase(ctx, target, bases[index-1])
+	if err != nil || !target.AllowsEarlier && (plan.base.history != damaged.history || plan.lastIndex < damaged.end) {
+		return nil, cause
 	}
-	return plan, path, nil
+	return plan, nil
 }
 
-func (p segmentPath) getEnd() segmentName { return p.segments[len(p.segments)-1].segmentName }
-
-// findPath returns adjacent segments from the start of b on. They reach as far as possible, or past both the end of b and at, unless that is 0.
-func (c instanceClient) findPath(ctx context.Context, b baseName, at base.WallTime) (path segmentPath, _ error) {
-	reachedByLast := map[uint64]listedSegment{}
-	var end uint64
-	unreachableCount := 0
-	for listed, err := range c.listSegments(ctx, b.history, b.start) {
-		if err != nil {
-			return path, err
-		}
-		if _, isReached := reachedByLast[listed.last]; isReached {
-			continue
-		}
-		if _, continues := reachedByLast[listed.after]; !continues && listed.after > b.start {
-			if unreachableCount++; unreachableCount == 1 {
-				path.next = &listed.segmentName
-			} else if unreachableCount > maxUnreachableCount {
-				break
-			}
-			continue
-		}
-		reachedByLast[listed.last], end, path.next, unreachableCount = listed, listed.last, nil, 0
-		if path.hasLaterCommit = at != 0 && listed.time > at && end >= b.end; path.hasLaterCommit {
-			break
-		}
-	}
-	for listed, isFound := reachedByLast[end]; isFound; listed, isFound = reachedByLast[listed.after] {
-		if path.segments = append(path.segments, listed); listed.after <= b.start {
-			break
-		}
-	}
-	slices.Reverse(path.segments)
-	return path, nil
-}
-
-// checkCoverage sets plan.CompleteUntil, and fails unless path leads to the state that the plan's target selects.
-func (r *Reader) checkCoverage(ctx context.Context, plan *Plan, path segmentPath, bases []baseName) error {
-	instance, at, end := plan.target.Instance, base.NewWallTime(plan.target.At), path.getEnd()
+// checkCoverage sets plan.CompleteUntil, and fails unless the plan leads to the state that its target selects.
+func (r *Reader) checkCoverage(ctx context.Context, plan *Plan, bases []baseName) error {
+	instance, at, end := plan.target.Instance, base.NewWallTime(plan.target.At), plan.getEnd()
 	idleMark := r.findMark(instance, func(m mark) bool { return m.history == end.history && m.index <= end.last })
 	completeUntil := max(end.time, plan.base.time, idleMark.time)
-	if plan.CompleteUntil = completeUntil.Time(); path.hasLaterCommit || at != 0 && at <= completeUntil {
+	if plan.CompleteUntil = completeUntil.Time(); plan.hasLaterCommit || at != 0 && at <= completeUntil {
 		plan.CompleteUntil = plan.target.At
 		return nil
 	}
+	if plan.nextErr != nil {
+		return plan.nextErr
+	}
 	lossErr := base.Errorf(base.CodeCorrupt, "the archive is incomplete: objects of instance %s after index %d are missing", instance, end.last)
-	if path.next != nil {
-		next, err := plan.client.getSegment(ctx, *path.next)
+	if plan.next != nil {
+		next, err := plan.client.getSegment(ctx, *plan.next)
 		if err != nil {
 			return err
 		}
@@ -193,7 +142,7 @@ func (r *Reader) checkCoverage(ctx context.Context, plan *Plan, path segmentPath
 		return lossErr
 	case at != 0:
 		return base.Errorf(base.CodeExpired, "the archive of instance %s does not have %s: %w", instance, formatWallTime(at), ErrAfterEnd)
-	case path.next != nil:
+	case plan.next != nil:
 		plan.Warning = fmt.Sprintf("the archive of instance %s has a gap after %s, and no base copy follows it", instance, formatWallTime(completeUntil))
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
@@ -14,16 +13,6 @@ import (
 // prefetchBytes bounds the stored size of the segments that a restore requests at once.
 const prefetchBytes = 8 << 20
 
-// State describes a restored database.
-type State struct {
-	// Position has the index and the checksum of its last commit, before the file was marked as a backup.
-	Position database.Position
-	// CommittedAt is the time of that commit.
-	CommittedAt time.Time
-	// Generation is that of the instance's incarnation then.
-	Generation uint16
-}
-
 // restoration is one attempt of Reader.Restore.
 type restoration struct {
 	reader      *Reader
@@ -32,31 +21,31 @@ type restoration struct {
 	addProgress func(byteCount int64)
 	// rebuilder is nil until the first part has been read.
 	rebuilder *database.Rebuilder
-	state     State
+	position  database.Position
 }
 
 // errDamagedBase is in the error of a restoration that another base can replace.
 var errDamagedBase = errors.New("a base copy is unusable")
 
-// Restore writes the state of plan to path, as a synced backup that replaces any file there. After an error, no file is left. addProgress must
-// be safe for concurrent use, and its arguments add up to about Plan.Bytes.
-func (r *Reader) Restore(ctx context.Context, plan *Plan, path string, addProgress func(byteCount int64)) (State, error) {
+// Restore writes the state of plan to path, as a synced backup that replaces any file there. It returns the position of its last
+// commit. After an error, no file is left. addProgress must be safe for concurrent use, and its arguments add up to about Plan.Bytes.
+func (r *Reader) Restore(ctx context.Context, plan *Plan, path string, addProgress func(byteCount int64)) (database.Position, error) {
 	attempt := &restoration{reader: r, plan: plan, path: path, addProgress: addProgress}
 	err := attempt.writeDatabase(ctx)
 	if err == nil {
-		return attempt.state, nil
+		return attempt.position, nil
 	}
 	if attempt.rebuilder != nil {
 		err = errors.Join(err, attempt.rebuilder.Abort())
 	}
 	if !errors.Is(err, errDamagedBase) {
-		return State{}, err
+		return database.Position{}, err
 	}
 	exact := plan.target
 	exact.AllowsEarlier = false
-	earlier, _, err := plan.client.planFromEarlierBase(ctx, exact, plan.base, err)
+	earlier, err := plan.client.planFromEarlierBase(ctx, exact, plan.base, err)
 	if err != nil {
-		return State{}, err
+		return database.Position{}, err
 	}
 	return r.Restore(ctx, earlier, path, addProgress)
 }
@@ -79,7 +68,7 @@ func (r *restoration) writeDatabase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.state.Position.Checksum = r.rebuilder.GetChecksum()
+	r.position.Checksum = r.rebuilder.GetChecksum()
 	if err := r.rebuilder.Finish(store.MarkAsEarlierState); err != nil {
 		return fmt.Errorf("verify the restored database of instance %s: %w", plan.target.Instance, err)
 	}
@@ -110,12 +99,7 @@ func (r *restoration) writePart(ctx context.Context, number int) error {
 // applySegments requests several segments at once, since most are small, and applies them in order.
 func (r *restoration) applySegments(ctx context.Context) error {
 	plan, c := r.plan, r.plan.client
-	r.state.Position.Index, r.state.CommittedAt = plan.base.start, plan.base.time.Time()
-	last, err := c.getSegment(ctx, plan.segments[len(plan.segments)-1].segmentName)
-	if err != nil {
-		return r.explainSegmentError(plan.segments[:len(plan.segments)-1], err)
-	}
-	completeIndex := last.completeIndex
+	r.position.Index = plan.base.start
 	var buffer []byte
 	for first := 0; first < len(plan.segments); {
 		window := selectWindow(plan.segments[first:])
@@ -127,15 +111,15 @@ func (r *restoration) applySegments(ctx context.Context) error {
 			return err
 		}
 		for index, listed := range window {
-			name, isDone := c.formatSegmentName(listed.segmentName), false
-			if err = errs[index]; err == nil {
+			name, err := c.formatSegmentName(listed.segmentName), errs[index]
+			if err == nil {
 				buffer, err = openObject(buffer, name, objects[index], c.keys)
 			}
 			if err == nil {
-				isDone, err = r.applySegment(name, buffer, completeIndex)
+				err = r.applySegment(name, buffer)
 			}
-			if err != nil || isDone {
-				return r.explainSegmentError(plan.segments[:first+index], err)
+			if err != nil {
+				return c.explainSegmentError(plan.base, plan.segments[:first+index], err)
 			}
 			r.addProgress(listed.size)
 		}
@@ -153,35 +137,19 @@ func selectWindow(segments []listedSegment) []listedSegment {
 	return segments[:count]
 }
 
-// applySegment reports whether the segment has a commit that follows the plan's state. No commit after completeIndex is whole.
-func (r *restoration) applySegment(name string, data []byte, completeIndex uint64) (isDone bool, _ error) {
+func (r *restoration) applySegment(name string, data []byte) error {
 	var content segment
 	if err := decodeContent(name, data, &content); err != nil {
-		return false, err
-	}
-	b, at := r.plan.base, base.NewWallTime(r.plan.target.At)
-	var entries []database.Entry
-	for _, commit := range content.commits {
-		if commit.Index <= b.start {
-			continue
-		}
-		if isDone = commit.Span.IsFirst() && (commit.Index > completeIndex || at != 0 && commit.time > at && commit.Index > b.end); isDone {
-			break
-		}
-		entries, r.state.Position.Index, r.state.CommittedAt = append(entries, commit.Entry), commit.Index, commit.time.Time()
-	}
-	r.state.Generation = content.generation
-	if err := r.rebuilder.ApplyEntries(entries); err != nil {
-		return false, fmt.Errorf("apply object %s: %w", name, err)
-	}
-	return isDone, nil
-}
-
-// explainSegmentError names the latest state before a damaged segment, which follows intact. It keeps nil.
-func (r *restoration) explainSegmentError(intact []listedSegment, err error) error {
-	if base.GetCode(err) != base.CodeCorrupt || len(intact) == 0 || intact[len(intact)-1].last < r.plan.base.end {
 		return err
 	}
-	// The commit at that very time would need the damaged segment as evidence that no other has the same time.
-	return fmt.Errorf("%w. For an earlier state of instance %s, pass --at %s", err, r.plan.target.Instance, formatWallTime(intact[len(intact)-1].time-1))
+	var entries []database.Entry
+	for _, commit := range content.commits {
+		if commit.Index > r.plan.base.start && commit.Index <= r.plan.lastIndex {
+			entries, r.position.Index = append(entries, commit.Entry), commit.Index
+		}
+	}
+	if err := r.rebuilder.ApplyEntries(entries); err != nil {
+		return fmt.Errorf("apply object %s: %w", name, err)
+	}
+	return nil
 }

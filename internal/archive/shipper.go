@@ -140,8 +140,11 @@ func (s *Shipper) GetStats() (stats base.ArchiveStats) {
 			stats.Problem = problem.Error()
 		}
 	})
-	committedAt, _ := s.source.Cursor.GetCommitTime(archivedIndex + 1)
-	if oldestTime = base.PickEarliest(oldestTime, committedAt.Monotonic); oldestTime != 0 {
+	if archivedIndex != 0 {
+		committedAt, _ := s.source.Cursor.GetCommitTime(archivedIndex + 1)
+		oldestTime = base.PickEarliest(oldestTime, committedAt.Monotonic)
+	}
+	if oldestTime != 0 {
 		stats.Lag = s.archiver.getTime() - oldestTime
 	}
 	stats.IsBehind = stats.Lag > s.archiver.options.Limits.Interval+toleratedLag
@@ -167,6 +170,7 @@ func (s *Shipper) waitUntilActive() bool {
 func (s *Shipper) shipUntilStopped() {
 	a := s.archiver
 	s.maintenanceAt = a.getTime() + s.getMaintenanceInterval()/10 // Frequent moves of the instance must not prevent it.
+	a.update(func() { s.behindSince = a.getTime() })
 	for {
 		startedAt, isLast := a.getTime(), s.running.Err() != nil
 		err := s.runPass()
@@ -186,7 +190,9 @@ func (s *Shipper) runPass() error {
 	if err != nil {
 		return err
 	}
-	s.noteOldestCommit()
+	if s.chain != nil {
+		s.noteOldestCommit(s.chain.last)
+	}
 	for range maxChainsPerPass {
 		switch err = s.extendChain(committed.ChangeIndex); {
 		case errors.Is(err, errDiverged):
@@ -195,6 +201,9 @@ func (s *Shipper) runPass() error {
 		case errors.Is(err, replication.ErrTrimmed) && s.chain != nil:
 			s.hasLostEntries = true
 		case err != nil:
+			if s.chain == nil { // The predecessor has kept the entries that it had not archived.
+				s.noteOldestCommit(committed.Base)
+			}
 			return err
 		default:
 			err = s.superviseBase()
@@ -206,13 +215,9 @@ func (s *Shipper) runPass() error {
 	return err
 }
 
-// noteOldestCommit keeps the lag growing after the log has been trimmed.
-func (s *Shipper) noteOldestCommit() {
-	var index uint64
-	if s.chain != nil {
-		index = s.chain.last
-	}
-	committedAt, _ := s.source.Cursor.GetCommitTime(index + 1)
+// noteOldestCommit records the first commit that follows archivedIndex, so that the lag keeps growing after the log has been trimmed.
+func (s *Shipper) noteOldestCommit(archivedIndex uint64) {
+	committedAt, _ := s.source.Cursor.GetCommitTime(archivedIndex + 1)
 	s.archiver.update(func() { s.behindSince = base.PickEarliest(s.behindSince, committedAt.Monotonic) })
 }
 
@@ -252,7 +257,7 @@ func (s *Shipper) extendChain(targetIndex uint64) (err error) {
 	for err == nil && (s.chain.last < targetIndex || !s.chain.isStored) {
 		err = s.archiver.segmentSlots.runWithSlot(s.lifetime, s.writeSegment)
 		if err == nil && s.chain.last < targetIndex {
-			s.noteOldestCommit()
+			s.noteOldestCommit(s.chain.last)
 		}
 	}
 	return err
@@ -279,7 +284,8 @@ func (s *Shipper) writeSegment() error {
 	if !c.isStored && c.followsGap {
 		s.reportGap()
 	}
-	if c.isStored && len(changes) > 0 { // A chain begins with commits that the archive has never been behind with, or that count as its gap.
+	// The first commits of a chain count as its gap or precede the archive, and a successor may have stored those of a deposed leader.
+	if committed, _ := s.source.Cursor.GetRange(); c.isStored && len(changes) > 0 && committed.IsCurrent {
 		a.update(func() { s.state.maxLag = max(s.state.maxLag, a.getTime()-changes[0].Time.Monotonic) })
 	}
 	c.segmentName, c.chainState, c.isStored, s.hasLostEntries = name, content.chainState, true, false
@@ -288,6 +294,9 @@ func (s *Shipper) writeSegment() error {
 }
 
 func (s *segment) addChange(change replication.TimedChange) error {
+	if change.Span.IsLast() {
+		s.completeIndex = change.Index
+	}
 	if len(change.Changes) == 0 {
 		return nil
 	}
@@ -297,9 +306,6 @@ func (s *segment) addChange(change replication.TimedChange) error {
 			return errDiverged
 		}
 		s.checksum = after
-	}
-	if change.Span.IsLast() {
-		s.completeIndex = change.Index
 	}
 	s.commits, s.replayBytes = append(s.commits, timedEntry{change.Change, change.Time.Wall}), s.replayBytes+int64(len(change.Changes))
 	return nil

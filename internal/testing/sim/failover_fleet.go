@@ -43,6 +43,8 @@ type fleet struct {
 	crashedNodes map[string]bool
 	// unrecoveredInstances have lost their databases, so no node may set them up.
 	unrecoveredInstances map[string]bool
+	// adjustNode, unless nil, completes the configuration of each process.
+	adjustNode func(*cluster.Process, *callkernel.NodeConfig, *base.Environment)
 }
 
 // machine is a node of a fleet.
@@ -204,6 +206,9 @@ func (f *fleet) configureNode(m *machine, process *cluster.Process, config *call
 		layer := netfault.New(netfault.Options{Seed: f.Random().Uint64(), OnSend: netfault.NewRunRecorder(instance, f, f.getTrueTime)})
 		layer.SetFaults(netfault.AllPeers, netfault.Outbound, f.messageFaults)
 		return layer.Wrap(network, process)
+	}
+	if f.adjustNode != nil {
+		f.adjustNode(process, config, environment)
 	}
 }
 

@@ -55,6 +55,11 @@ func replayLog(environment base.Environment) error {
 	return nil
 }
 
+// RunOnEmptyDisk passes the files and the scheduler of a process without faults to action.
+func (c *Cluster) RunOnEmptyDisk(action func(base.Environment) error) error {
+	return c.runOnCopy(nil, func(_ *disk.Disk, environment base.Environment) error { return action(environment) })
+}
+
 func (c *Cluster) runOnCopy(snapshot disk.Snapshot, action func(*disk.Disk, base.Environment) error) error {
 	process := c.NewProcess("inspector", new(world.Clock))
 	defer process.Kill()

@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// maxSkippedCount bounds the consecutive segments that a search lists without advancing. Only those of a deposed leader can precede the one
+// that does.
+const maxSkippedCount = 200
+
+// segmentPath has the commits from a base to a state.
+type segmentPath struct {
+	// segments are adjacent. The first one includes the start of the base, and the last one lastIndex.
+	segments []listedSegment
+	// lastIndex is the entry up to which commits are applied, and generation that of its segment.
+	lastIndex  uint64
+	generation uint16
+	// hasLaterCommit says that the archive has a commit that follows both lastIndex and the requested time.
+	hasLaterCommit bool
+	// Otherwise nextErr is the damage of the segment that follows, or next is the first one beyond a break. Both may be nil.
+	nextErr error
+	next    *segmentName
+}
+
+func (p segmentPath) getEnd() segmentName { return p.segments[len(p.segments)-1].segmentName }
+
+// pathSearch finds the segments that lead from a base to a time. Two leaders can have stored the same commits with different times, and
+// a paused one learns of its last commit long after its successor. So a segment that ends after the time does not end the search.
+type pathSearch struct {
+	base baseName
+	// at is 0 for the end of the archive.
+	at base.WallTime
+	// passed has, by their last indexes, the segments that the base reaches and that end by at. farthest is the last of them, or nil.
+	passed   map[uint64]listedSegment
+	farthest *listedSegment
+	// crossing has the segments that continue one of those, and end after at.
+	crossing []listedSegment
+	next     *segmentName
+}
+
+// addSegment takes the segments in order of their ends, and reports whether the search has advanced.
+func (s *pathSearch) addSegment(listed listedSegment) bool {
+	_, isKnown := s.passed[listed.last]
+	switch _, continues := s.passed[listed.after]; {
+	case isKnown:
+	case !continues && listed.after > s.base.start:
+		s.next = cmp.Or(s.next, &listed.segmentName)
+	case s.at != 0 && listed.time > s.at && listed.last >= s.base.end:
+		s.crossing = append(s.crossing, listed)
+	default:
+		s.passed[listed.last], s.farthest, s.next, s.crossing = listed, &listed, nil, nil
+		return true
+	}
+	return false
+}
+
+// tracePath returns the segments from the start of the base to last.
+func (s *pathSearch) tracePath(last listedSegment) []listedSegment {
+	segments := []listedSegment{last}
+	for last.after > s.base.start {
+		last = s.passed[last.after]
+		segments = append(segments, last)
+	}
+	slices.Reverse(segments)
+	return segments
+}
+
+// findLastIndex returns the end of the last whole commit in content, or before it, that belongs to the state.
+func (s *pathSearch) findLastIndex(content segment) uint64 {
+	for _, commit := range content.commits {
+		if s.at != 0 && commit.Span.IsFirst() && commit.time > s.at && commit.Index > s.base.end {
+			return min(content.completeIndex, commit.Index-1)
+		}
+	}
+	return content.completeIndex
+}
+
+// findPath returns the path from b to the last commit that does not follow at, or as far as the segments reach.
+func (c instanceClient) findPath(ctx context.Context, b baseName, at base.WallTime) (path segmentPath, _ error) {
+	search, skippedCount := pathSearch{base: b, at: at, passed: map[uint64]listedSegment{}}, 0
+	for listed, err := range c.listSegments(ctx, b.history, b.start) {
+		if err != nil {
+			return path, err
+		}
+		if skippedCount++; search.addSegment(listed) {
+			skippedCount = 0
+		} else if skippedCount > maxSkippedCount {
+			break
+		}
+	}
+	candidates := search.crossing
+	if search.farthest != nil {
+		candidates = slices.Insert(candidates, 0, *search.farthest)
+	}
+	for index, candidate := range candidates {
+		content, err := c.getSegment(ctx, candidate.segmentName)
+		isCrossing := index > 0 || search.farthest == nil
+		switch lastIndex := search.findLastIndex(content); {
+		case isCrossing && base.GetCode(err) == base.CodeCorrupt:
+			path.nextErr = err
+			continue
+		case err != nil:
+			segments := search.tracePath(candidate)
+			return path, c.explainSegmentError(b, segments[:len(segments)-1], err)
+		case lastIndex >= b.end && (path.segments == nil || lastIndex > path.lastIndex):
+			path.segments, path.lastIndex, path.generation = search.tracePath(candidate), lastIndex, content.generation
+		}
+		path.hasLaterCommit = isCrossing
+	}
+	if path.next = search.next; path.segments == nil {
+		return path, cmp.Or(path.nextErr, error(base.Errorf(base.CodeCorrupt,
+			"the archive is incomplete: the base copy of instance %s from %s lacks the commits of its period", c.instance, formatWallTime(b.time))))
+	}
+	return path, nil
+}
+
+// explainSegmentError names the latest state before a damaged segment, which follows b and intact. It keeps nil.
+func (c instanceClient) explainSegmentError(b baseName, intact []listedSegment, err error) error {
+	if base.GetCode(err) != base.CodeCorrupt || len(intact) == 0 || intact[len(intact)-1].last < b.end {
+		return err
+	}
+	at := formatWallTime(max(intact[len(intact)-1].time, b.time))
+	return fmt.Errorf("%w. For the state of instance %s before it, pass --at %s", err, c.instance, at)
+}
