@@ -13,9 +13,15 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
+	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
-const initRetryDelay = 50 * time.Millisecond
+const (
+	initRetryDelay   = 50 * time.Millisecond
+	lockPollInterval = 250 * time.Millisecond
+	// spareLockDelay is how long after it has learned the service's id a node without a replica takes the service as formed.
+	spareLockDelay = 10 * time.Second
+)
 
 // DeriveServiceID returns the id that init gives service. It follows from the seed, so that each host can write the lock.
 func (m *Manifest) DeriveServiceID(service string) directory.ServiceID {
@@ -23,7 +29,14 @@ func (m *Manifest) DeriveServiceID(service string) directory.ServiceID {
 }
 
 // initService runs "callkernel init" through opened, unless this host has a lock file with which the node can run.
+// Only the first node creates the service, as with an operator. A node that runs init connects to all others of its service.
 func (n *node) initService(ctx context.Context, opened deployment.Initializer) error {
+	isUpgraded := slices.ContainsFunc(n.manifest.Events, func(event scenario.Event) bool { return event.Kind == scenario.Upgrade })
+	if !isUpgraded && n.manifest.SelectNodes([]string{n.Service})[0] != n.Name {
+		if err := n.waitForFirstLock(ctx, opened); err != nil {
+			return err
+		}
+	}
 	for delay := time.Duration(0); ; delay = initRetryDelay {
 		lock, err := directory.LoadLock(n.manifest.Layout.DirectoryFile(), n.Service)
 		if err != nil || lock != nil && (lock.InstanceCount > 0 || lock.HasInstance(n.Name)) {
@@ -40,6 +53,41 @@ func (n *node) initService(ctx context.Context, opened deployment.Initializer) e
 			return err
 		}
 	}
+}
+
+// waitForFirstLock returns once this host has a lock of the service. On a host without the first node, it writes what init
+// returns there.
+func (n *node) waitForFirstLock(ctx context.Context, opened deployment.Initializer) error {
+	path := n.manifest.Layout.DirectoryFile()
+	first, _ := n.manifest.GetNode(n.manifest.SelectNodes([]string{n.Service})[0])
+	for timeWithID := time.Duration(0); ctx.Err() == nil; process.Sleep(ctx, lockPollInterval) {
+		if lock, err := directory.LoadLock(path, n.Service); err != nil || lock != nil {
+			return err
+		}
+		if first.HostIndex == n.manifest.HostIndex {
+			continue
+		}
+		stats := getNodeStats(ctx, opened)
+		if stats.Membership.Deployment != "" {
+			timeWithID += lockPollInterval
+		}
+		if timeWithID >= spareLockDelay || slices.ContainsFunc(stats.Replicas, func(replica callkernel.ReplicaStats) bool { return replica.Leader != "" }) {
+			snapshot, err := directory.Load(path)
+			if err != nil {
+				return err
+			}
+			return n.config.Directory.SetLock(snapshot.NewLock(n.Service, n.manifest.DeriveServiceID(n.Service)).Marshal())
+		}
+	}
+	return ctx.Err()
+}
+
+func getNodeStats(ctx context.Context, opened deployment.Initializer) callkernel.NodeStats {
+	if kernel, isKernel := opened.(*callkernel.Kernel); isKernel {
+		stats, _ := kernel.GetStats(ctx) // A kernel that has stopped ends the process.
+		return stats.Node
+	}
+	return opened.(*callkernel.Node).GetStats()
 }
 
 // addEarlierInstances returns lock with the instances that joined the service before this node. Only their hosts have that lock.
