@@ -26,6 +26,12 @@ type NetworkHandler interface {
 	HandleClose(conn Conn, err error)
 }
 
+// TakeoverError is the error of a dial to an instance that is changing its node. Its next leader will announce itself.
+type TakeoverError struct{ Cause error }
+
+func (e TakeoverError) Error() string { return e.Cause.Error() }
+func (e TakeoverError) Unwrap() error { return e.Cause }
+
 // MaxBorrowedFrameBytes is the length of the largest received frame whose buffer is reused.
 const MaxBorrowedFrameBytes = 48 << 10
 

@@ -49,9 +49,9 @@ func GetRefusedSchemaVersion(cause error) (version int, ok bool) {
 	return int(refused), ok
 }
 
-// Announce connects to every peer in the channel table, which may still be waiting for the previous leader.
-func (e *Engine) Announce(ctx context.Context) error {
-	return e.Apply(ctx, (*protocol.Machine).AnnounceTakeover)
+// NoteAnnouncement reports that peer has a new leader, which accepts a dial.
+func (e *Engine) NoteAnnouncement(peer string) {
+	networkHandler{e}.postConnectionEvent(&connectionEvent{handle: func() { e.machine.HandleAnnouncement(peer) }})
 }
 
 // prepareMeta adapts the stored meta of a replicated database to a new leader. fileIdentity is that of the local file.

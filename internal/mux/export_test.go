@@ -9,3 +9,15 @@ func RemoveLockFields(frame []byte) []byte {
 	greeting.usesLocks = false
 	return greeting.encode()
 }
+
+// CountLinksTo returns the number of open links to node.
+func (m *Mux) CountLinksTo(node string) (count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, l := range m.openLinks {
+		if l.node == node {
+			count++
+		}
+	}
+	return count
+}

@@ -20,7 +20,12 @@ const (
 	kindData
 	kindLocate
 	kindLocation
-	// b445def9 uses the next two values.
+	_ // b445def9 uses these two values, and ignores the later ones.
+	_
+	kindAnnounced
+	kindStandby
+	kindStandbyReady
+	kindIdle
 )
 
 // offerFrame asks for a greeting.
@@ -50,16 +55,24 @@ type controlFrame struct {
 	hasExpectedID bool
 	// replacedID is the argument of SetReplacedID.
 	replacedID uint64
+	// address is that at which the sender has found itself in DNS, or empty.
+	address string
 
 	streamID uint64
-	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate and kindLocation.
+	// from and to name the endpoints of kindOpen. to is also the instance of kindLocate, kindLocation and the standby kinds.
 	from, to string
+	// isAnnouncement marks a kindOpen that kindAnnounced answers.
+	isAnnouncement bool
 	// term is that of the sender's endpoint, or of the leader that kindLocation names.
 	term uint64
 	// target is the node name or address of kindLocation.
 	target string
 	// reason explains kindClose.
 	reason string
+
+	// version numbers the peers of kindStandby, and is returned in kindStandbyReady.
+	version uint64
+	peers   []standbyPeer
 }
 
 func (f *controlFrame) codeFields(c *binenc.Coder) {
@@ -89,12 +102,20 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 			c.Bool(&f.hasExpectedID)
 			binenc.Uint(c, &f.expectedID)
 			binenc.Uint(c, &f.replacedID)
+			binenc.String(c, &f.address)
 		}
-	case kindOpen, kindAccept:
+	case kindOpen, kindAccept, kindAnnounced:
 		binenc.Uint(c, &f.streamID)
 		binenc.String(c, &f.from)
 		binenc.String(c, &f.to)
 		binenc.Uint(c, &f.term)
+		if f.isAnnouncement || c.IsDecoding() && len(c.Buffer()) > 0 {
+			c.Bool(&f.isAnnouncement)
+		}
+	case kindStandby, kindStandbyReady:
+		binenc.String(c, &f.to)
+		binenc.Uint(c, &f.version)
+		binenc.Slice(c, &f.peers, codeStandbyPeer)
 	case kindClose:
 		binenc.Uint(c, &f.streamID)
 		binenc.String(c, &f.reason)
@@ -102,7 +123,7 @@ func (f *controlFrame) codeFields(c *binenc.Coder) {
 		binenc.String(c, &f.to)
 		binenc.String(c, &f.target)
 		binenc.Uint(c, &f.term)
-	default: // The receiver ignores a kind of a later version.
+	default: // kindIdle has no fields. The receiver ignores a kind of a later version.
 	}
 }
 

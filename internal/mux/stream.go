@@ -20,6 +20,8 @@ type stream struct {
 	isOutbound bool
 	// needsNewLink says that the dial must reach the process that now listens at the peer's address.
 	needsNewLink bool
+	// isAnnouncement says that the dial is expected to end with kindAnnounced. Its handler gets no error.
+	isAnnouncement bool
 	// link and id change when a dial is redirected, and are constant once the stream is open.
 	link *link
 	id   uint64
@@ -29,6 +31,8 @@ type stream struct {
 	// alarm repeats the requests of a dial.
 	alarm         base.Alarm
 	redirectCount int
+	// retryCount is counted only for an announcement.
+	retryCount int
 	// silentRetryCount counts the retry intervals since link.frameCount became lastFrameCount.
 	silentRetryCount int
 	lastFrameCount   uint64
@@ -98,6 +102,7 @@ func (s *stream) setPaused(isPaused bool) {
 func (s *stream) attach(l *link, id uint64) {
 	s.link, s.id, l.streams[id] = l, id, s
 	s.endpoint.streams[s] = struct{}{}
+	l.noteUse()
 }
 
 // detach removes s from its link, and tells the peer. A link that cannot do that has no other use, and is closed.
@@ -134,6 +139,7 @@ func (m *Mux) openStream(s *stream, due *events) {
 	s.stopAlarm()
 	m.forgetDial(s)
 	m.watchHandshake(s)
+	s.isAnnouncement, s.endpoint.hasPeerChange = false, true
 	due.add(func() { s.deliver(func(handler base.NetworkHandler) { handler.HandleOpen(s) }) })
 }
 
@@ -151,7 +157,14 @@ func (m *Mux) closeStream(s *stream, cause error, due *events) {
 	if m.queryStreams[s.peer] == s {
 		delete(m.queryStreams, s.peer)
 	}
+	if s.isAnnouncement {
+		return
+	}
 	isOpen := s.isOpen
+	s.endpoint.hasPeerChange = s.endpoint.hasPeerChange || isOpen
+	if !isOpen {
+		cause = m.explainDialError(s, cause)
+	}
 	due.add(func() {
 		s.deliver(func(handler base.NetworkHandler) {
 			if s.hasDeliveredClose = true; isOpen {
@@ -166,7 +179,9 @@ func (m *Mux) closeStream(s *stream, cause error, due *events) {
 // endStream ends s because its link has closed or its peer has ended it.
 func (m *Mux) endStream(s *stream, cause error, due *events) {
 	delete(s.link.streams, s.id)
-	if !s.isOpen && s.endpoint.dialsInstances {
+	if s.isOpen {
+		m.noteStreamLoss(s)
+	} else if s.endpoint.dialsInstances {
 		m.noteDialFailure(s)
 	}
 	if m.closeStream(s, cause, due); m.isDialedForDirectStream(s.link, s) {
@@ -215,7 +230,9 @@ func (m *Mux) sendOpen(s *stream, due *events) {
 		m.openStream(s, due)
 		return
 	}
-	frame := controlFrame{kind: kindOpen, streamID: s.id, from: s.endpoint.name, to: s.endpoint.name, term: s.endpoint.term}
+	frame := controlFrame{
+		kind: kindOpen, streamID: s.id, from: s.endpoint.name, to: s.endpoint.name, term: s.endpoint.term, isAnnouncement: s.isAnnouncement,
+	}
 	if s.endpoint.dialsInstances {
 		frame.to = s.peer
 	}
@@ -237,6 +254,10 @@ func (m *Mux) receiveOpen(l *link, frame controlFrame, due *events) {
 		return
 	}
 	if !m.checkRelease(l, endpoint, due) { // The peer repeats its request.
+		return
+	}
+	if frame.isAnnouncement && endpoint.isInstance {
+		m.receiveAnnouncement(l, endpoint, frame, due)
 		return
 	}
 	l.sendControl(controlFrame{kind: kindAccept, streamID: frame.streamID, term: addressed.term})
