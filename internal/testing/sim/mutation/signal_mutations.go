@@ -29,6 +29,6 @@ var signalMutations = []mutation{
 		`slices.Contains(children, child)`, `slices.Contains(children, 0)`},
 	{"stale_wait_survives_restart", "protocol", "Start",
 		`m.endRunWaits()`, ``},
-	{"tick_fires_without_ownership", "protocol", "advanceSchedules",
-		`!m.ownsSchedules()`, `false`},
+	{"tick_fires_without_ownership", "protocol", "isOwnSchedule",
+		`m.ownsSchedules()`, `true`},
 }
