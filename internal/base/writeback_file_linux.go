@@ -1,7 +1,13 @@
 package base
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"maps"
+	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,81 +15,127 @@ import (
 )
 
 const (
-	// writebackBytes is the number of written bytes from which a sync would delay other users of the disk.
-	writebackBytes = 1 << 20
-	// Writeback starts between minWritebackDelay and maxWritebackDelay later. Meanwhile, adjacent and repeated writes merge into
-	// fewer requests. The delay is random because the copies of a database are written at the same time.
-	minWritebackDelay, maxWritebackDelay = 50 * time.Millisecond, 250 * time.Millisecond
+	// Written pages are tracked in regions of 64, with one bit each.
+	trackedPageBytes = 4 << 10
+	regionBytes      = 64 * trackedPageBytes
+	// slicePageCount is the number of written pages that the disk gets at once. A write of the log waits for at most one slice.
+	slicePageCount = 64
+	// backgroundPageCount is the number of written pages from which writeback starts without a Sync, which it keeps short. Until then,
+	// adjacent and repeated writes merge into fewer requests.
+	backgroundPageCount = 2048
+	// maxWritebackDelay bounds a random delay before that start, since the copies of a database are written at the same time.
+	maxWritebackDelay = 200 * time.Millisecond
 )
 
-// writebackFile starts writeback in the background while it is written. A sync would otherwise queue the dirty pages of
-// seconds at once, and the log's writes would wait behind them (journal/rotation-stalls.md).
+// writebackFile passes its written pages to the disk in slices. A sync would otherwise queue the pages of seconds at once, and the
+// log's writes would wait behind them (journal/rotation-stalls.md).
 type writebackFile struct {
 	systemFile
 
-	// mutex guards dirtyBytes and timer.
+	// syncRange writes the modified pages of a range, and waits for them.
+	syncRange func(offset, size int64) error
+
+	// mutex guards the next three fields.
 	mutex sync.Mutex
-	// dirtyBytes counts the bytes that were written since the latest writeback or sync began.
-	dirtyBytes int
+	// pagesByRegion marks the pages that were written since the latest writeback began, and pageCount counts them.
+	pagesByRegion map[int64]uint64
+	pageCount     int
 	// timer is nil unless a writeback is scheduled.
 	timer *time.Timer
-	// descriptorMutex is held during a writeback and during Close.
-	descriptorMutex sync.Mutex
+
+	// writebackMutex is held during a writeback, Sync and Close, and guards writebackErr.
+	writebackMutex sync.Mutex
+	// writebackErr is the failure of a slice. Linux reports a lost write once, so the next Sync has to return it.
+	writebackErr error
 }
 
-// EnableWriteback returns a replacement for file that spreads the I/O of a rare Sync over the writes before it. It
-// changes no guarantee. Any file but one of the operating system is returned as it is.
+// EnableWriteback returns a replacement for file whose rare Sync does not monopolize the disk. It changes no guarantee. Any file
+// but one of the operating system is returned as it is.
 func EnableWriteback(file File) File {
 	switch wrapped := file.(type) {
 	case hookedFile:
 		wrapped.File = EnableWriteback(wrapped.File)
 		return wrapped
 	case systemFile:
-		return &writebackFile{systemFile: wrapped}
+		return &writebackFile{systemFile: wrapped, syncRange: wrapped.syncRange, pagesByRegion: map[int64]uint64{}}
 	}
 	return file
+}
+
+// syncRange does nothing if the file is closed, or if the system or the file system lacks the call.
+func (f systemFile) syncRange(offset, size int64) (err error) {
+	if conn, connErr := f.SyscallConn(); connErr == nil {
+		_ = conn.Control(func(descriptor uintptr) { err = unix.SyncFileRange(int(descriptor), offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+	}
+	if err == nil || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.ESPIPE) || errors.Is(err, unix.EINVAL) {
+		return nil
+	}
+	return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 }
 
 func (f *writebackFile) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.systemFile.WriteAt(data, offset)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.dirtyBytes += count; f.dirtyBytes >= writebackBytes && f.timer == nil {
-		f.timer = time.AfterFunc(minWritebackDelay+rand.N(maxWritebackDelay-minWritebackDelay), f.startWriteback)
+	for start, end := offset, offset+int64(count); start < end; start += regionBytes - start%regionBytes {
+		first, last := start%regionBytes/trackedPageBytes, min(end-1-start+start%regionBytes, regionBytes-1)/trackedPageBytes
+		previous, written := f.pagesByRegion[start/regionBytes], ^uint64(0)>>(63-last+first)<<first
+		f.pagesByRegion[start/regionBytes] = previous | written
+		f.pageCount += bits.OnesCount64(written &^ previous)
+	}
+	if f.pageCount >= backgroundPageCount && f.timer == nil {
+		f.timer = time.AfterFunc(rand.N(maxWritebackDelay), f.writeBackInBackground)
 	}
 	return count, err
 }
 
-func (f *writebackFile) resetSchedule() {
+// takeWrittenPages also cancels a scheduled writeback.
+func (f *writebackFile) takeWrittenPages() (pagesByRegion map[int64]uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.timer != nil {
 		f.timer.Stop()
 	}
-	f.dirtyBytes, f.timer = 0, nil
+	pagesByRegion = f.pagesByRegion
+	f.pagesByRegion, f.pageCount, f.timer = map[int64]uint64{}, 0, nil
+	return pagesByRegion
 }
 
-// startWriteback ignores errors, also that of a closed file. Without a flag that waits, sync_file_range leaves a failed
-// write for Sync to report.
-func (f *writebackFile) startWriteback() {
-	f.descriptorMutex.Lock()
-	defer f.descriptorMutex.Unlock()
-	f.resetSchedule()
-	if conn, err := f.SyscallConn(); err == nil {
-		_ = conn.Control(func(descriptor uintptr) { _ = unix.SyncFileRange(int(descriptor), 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
+func (f *writebackFile) writeBackInBackground() {
+	f.writebackMutex.Lock()
+	defer f.writebackMutex.Unlock()
+	f.writeBackLocked()
+}
+
+// writeBackLocked leaves fewer than slicePageCount pages to the next Sync.
+func (f *writebackFile) writeBackLocked() {
+	pagesByRegion := f.takeWrittenPages()
+	var start int64
+	pageCount := 0
+	for _, region := range slices.Sorted(maps.Keys(pagesByRegion)) {
+		if pageCount == 0 {
+			start = region * regionBytes
+		}
+		if pageCount += bits.OnesCount64(pagesByRegion[region]); pageCount >= slicePageCount && f.writebackErr == nil {
+			f.writebackErr, pageCount = f.syncRange(start, (region+1)*regionBytes-start), 0
+		}
 	}
 }
 
 func (f *writebackFile) Sync() error {
-	f.resetSchedule()
-	return f.systemFile.Sync()
+	f.writebackMutex.Lock()
+	defer f.writebackMutex.Unlock()
+	f.writeBackLocked()
+	err := cmp.Or(f.writebackErr, f.systemFile.Sync())
+	f.writebackErr = nil
+	return err
 }
 
-// Close waits for a running startWriteback, which would otherwise close the descriptor later. That would release the POSIX
+// Close waits for a running writeback, which would otherwise close the descriptor later. That would release the POSIX
 // locks that the process has taken on the file since.
 func (f *writebackFile) Close() error {
-	f.descriptorMutex.Lock()
-	defer f.descriptorMutex.Unlock()
-	f.resetSchedule()
+	f.writebackMutex.Lock()
+	defer f.writebackMutex.Unlock()
+	f.takeWrittenPages()
 	return f.systemFile.Close()
 }
