@@ -82,8 +82,8 @@ func TestLateNotificationSuspendsThePool(t *testing.T) {
 	signal.Notify()
 	event.Signal()
 	require.NoError(t, <-results)
-	require.NotZero(t, signal.pool.suspendedUntil)
-	signal.pool.suspendedUntil = time.Now().Add(time.Hour)
+	require.NotNil(t, signal.pool.suspendedUntil.Load())
+	signal.pool.suspendedUntil.Store(new(time.Now().Add(time.Hour)))
 	assert.Nil(t, signal.pool.acquireEvent())
 }
 
@@ -92,5 +92,7 @@ func TestEventPoolIsBounded(t *testing.T) {
 	for range maxPooledEvents {
 		require.NotNil(t, pool.acquireEvent())
 	}
+	require.Nil(t, pool.suspendedUntil.Load())
 	assert.Nil(t, pool.acquireEvent())
+	assert.NotNil(t, pool.suspendedUntil.Load())
 }

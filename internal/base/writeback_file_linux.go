@@ -65,7 +65,9 @@ func EnableWriteback(file File) File {
 // syncRange does nothing if the file is closed, or if the system or the file system lacks the call.
 func (f systemFile) syncRange(offset, size int64) (err error) {
 	if conn, connErr := f.SyscallConn(); connErr == nil {
-		_ = conn.Control(func(descriptor uintptr) { err = unix.SyncFileRange(int(descriptor), offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+		_ = conn.Control(func(descriptor uintptr) {
+			err = unix.SyncFileRange(int(descriptor), offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		})
 	}
 	if err == nil || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM) || errors.Is(err, unix.ESPIPE) || errors.Is(err, unix.EINVAL) {
 		return nil

@@ -111,6 +111,7 @@ func (e *Engine) executeUpdate(ctx context.Context, source Source, fn TxFunc, ki
 	u := updatePool.Get()
 	u.change, u.class, u.source, u.engine, u.ctx, u.fn = u.run, classClient, source, e, ctx, fn
 	u.mayDetach, u.mayMove, u.isMigration, u.startsBatch = true, kind == requestUpdate, kind == migrationUpdate, kind == migrationUpdate
+	u.isOutsideTransaction = true
 	err := e.execute(ctx, &u.operation)
 	// Without a commit, nothing shows that fn has read the latest state.
 	isUnconfirmed := e.isReplicated() && u.owner.Load() == ownerWriter && !u.isConfirmed

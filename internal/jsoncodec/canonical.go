@@ -47,20 +47,30 @@ func isPlainType(p *plan) bool {
 // decodeCanonical decodes the common case in one pass: a zero target of a plain type, and a document as json.Marshal writes
 // it for that type, without whitespace, escapes, or unknown or reordered members. After true, target has the value that
 // json.Unmarshal gives it. After false, target is unchanged, and encoding/json decides about document.
-func decodeCanonical(document []byte, target reflect.Value, p *plan) bool {
+// hasOwnKinds says that a kindChecker with marks accepts document.
+func decodeCanonical(document []byte, marks omittedSet, target reflect.Value, p *plan) (isDecoded, hasOwnKinds bool) {
 	if p.traits&needsStandardDecoder != 0 || !target.IsZero() {
-		return false
+		return false, false
 	}
-	decoder := canonicalDecoder{input: document}
-	if decoder.decodeValue(target, p, 0) && len(decoder.input) == 0 {
-		return true
+	decoder := canonicalDecoder{input: document, marks: marks}
+	if decoder.decodeValue(target, p, 0, 0) && len(decoder.input) == 0 {
+		return true, !decoder.mayHaveOtherKind
 	}
 	target.SetZero()
-	return false
+	return false, false
 }
 
 // canonicalDecoder holds the unread part of a document, which need not be valid JSON.
-type canonicalDecoder struct{ input []byte }
+type canonicalDecoder struct {
+	input []byte
+	marks omittedSet
+	// mayHaveOtherKind is set by each value that kindChecker could refuse.
+	mayHaveOtherKind bool
+}
+
+func (d *canonicalDecoder) noteOtherKind(isPossible bool) {
+	d.mayHaveOtherKind = d.mayHaveOtherKind || isPossible
+}
 
 // consumePrefix skips prefix if the input starts with it.
 func (d *canonicalDecoder) consumePrefix(prefix string) bool {
@@ -72,28 +82,32 @@ func (d *canonicalDecoder) consumePrefix(prefix string) bool {
 }
 
 // decodeValue requires target to be zero.
-func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, depth int) bool {
+func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, path pathHash, depth int) bool {
 	if depth > maxCanonicalDepth {
 		return false
 	}
 	if d.consumePrefix("null") {
+		d.noteOtherKind(!isNillable(target.Kind()))
 		return true
 	}
+	d.noteOtherKind(p.wrapped != nil)
 	if p.hasUnmarshaler {
 		return d.decodeText(target)
 	}
 	switch target.Kind() {
 	case reflect.Struct:
-		return d.decodeStruct(target, p, depth)
+		return d.decodeStruct(target, p, path, depth)
 	case reflect.Pointer:
 		target.Set(reflect.New(p.element.goType))
-		return d.decodeValue(target.Elem(), p.element, depth+1)
+		return d.decodeValue(target.Elem(), p.element, path, depth+1)
 	case reflect.Slice:
 		if p.element.goType.Kind() == reflect.Uint8 {
+			d.noteOtherKind(d.marks.contains(path.extend(stringMark)))
 			return d.decodeBytes(target)
 		}
-		return d.decodeSlice(target, p, depth)
+		return d.decodeSlice(target, p, path, depth)
 	case reflect.String:
+		d.noteOtherKind(d.marks.contains(path.extend(bytesMark)))
 		return d.decodeString(target)
 	case reflect.Bool:
 		target.SetBool(d.consumePrefix("true"))
@@ -103,7 +117,7 @@ func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, depth int)
 	}
 }
 
-func (d *canonicalDecoder) decodeStruct(target reflect.Value, p *plan, depth int) bool {
+func (d *canonicalDecoder) decodeStruct(target reflect.Value, p *plan, path pathHash, depth int) bool {
 	if !d.consumePrefix("{") {
 		return false
 	}
@@ -114,7 +128,7 @@ func (d *canonicalDecoder) decodeStruct(target reflect.Value, p *plan, depth int
 			d.input = start
 			continue
 		}
-		if !d.decodeValue(target.Field(f.index[0]), f.plan, depth+1) {
+		if !d.decodeValue(target.Field(f.index[0]), f.plan, path.extend(f.nameHash), depth+1) {
 			return false
 		}
 		opening = `,"`
@@ -122,7 +136,7 @@ func (d *canonicalDecoder) decodeStruct(target reflect.Value, p *plan, depth int
 	return d.consumePrefix("}")
 }
 
-func (d *canonicalDecoder) decodeSlice(target reflect.Value, p *plan, depth int) bool {
+func (d *canonicalDecoder) decodeSlice(target reflect.Value, p *plan, path pathHash, depth int) bool {
 	if d.consumePrefix("[]") {
 		target.Set(reflect.MakeSlice(p.goType, 0, 0))
 		return true
@@ -130,7 +144,7 @@ func (d *canonicalDecoder) decodeSlice(target reflect.Value, p *plan, depth int)
 	for index, separator := 0, "["; d.consumePrefix(separator); index, separator = index+1, "," {
 		target.Grow(1)
 		target.SetLen(index + 1)
-		if !d.decodeValue(target.Index(index), p.element, depth+1) {
+		if !d.decodeValue(target.Index(index), p.element, path, depth+1) {
 			return false
 		}
 	}

@@ -42,7 +42,11 @@ func buildPlainOrder() plainOrder {
 func checkCanonicalResult(t *testing.T, document []byte) bool {
 	t.Helper()
 	var actual, expected plainOrder
-	isAccepted := decodeCanonical(document, reflect.ValueOf(&actual).Elem(), getPlan(reflect.TypeOf(actual)))
+	p := getPlan(reflect.TypeOf(actual))
+	isAccepted, hasOwnKinds := decodeCanonical(document, nil, reflect.ValueOf(&actual).Elem(), p)
+	if hasOwnKinds {
+		require.Nil(t, (&kindChecker{scanner: scanner{document: document}}).checkValue(p, 0, false), "document %q", document)
+	}
 	if isAccepted {
 		require.True(t, json.Valid(document) && decodeStrictly(document, &expected), "document %q", document)
 	}
@@ -92,6 +96,30 @@ func TestCanonicalDecoderSkipsOtherTypesAndNonzeroTargets(t *testing.T) {
 		}),
 	} {
 		value := reflect.ValueOf(target).Elem()
-		require.False(t, decodeCanonical([]byte("null"), value, getPlan(value.Type())), "type %T", target)
+		isDecoded, _ := decodeCanonical([]byte("null"), nil, value, getPlan(value.Type()))
+		require.False(t, isDecoded, "type %T", target)
 	}
+}
+
+func TestCanonicalDecoderNoticesEachMarkThatKindCheckerRefuses(t *testing.T) {
+	order := buildPlainOrder()
+	order.Children[1].NAME = "c"
+	document, err := json.Marshal(order)
+	require.NoError(t, err)
+	p, refusedCount := getPlan(reflect.TypeOf(order)), 0
+	for _, parent := range []pathHash{0, pathHash(0).extend(hashName("Children"))} {
+		for _, f := range p.fields {
+			for _, mark := range []uint64{bytesMark, stringMark} {
+				marks := omittedSet{parent.extend(f.nameHash).extend(mark).truncate()}
+				isDecoded, hasOwnKinds := decodeCanonical(document, marks, reflect.New(p.goType).Elem(), p)
+				require.True(t, isDecoded)
+				isAccepted := (&kindChecker{scanner{document: document}, marks}).checkValue(p, 0, false) == nil
+				require.Equal(t, isAccepted, hasOwnKinds, "field %s", f.name)
+				if !isAccepted {
+					refusedCount++
+				}
+			}
+		}
+	}
+	require.Equal(t, 6, refusedCount)
 }

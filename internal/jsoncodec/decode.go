@@ -20,24 +20,29 @@ func Unmarshal(encoded envelope.Envelope, target any) error {
 		return p.err
 	}
 	encoded = encoded.MoveTrailer()
-	if err := decodeDocument(encoded, pointer, p); err != nil || len(encoded.OmittedFields) == 0 && !bytes.Contains(encoded.Body, []byte("null")) {
+	document, marks := applyDeclaredChanges(encoded.Body, p, false), newOmittedSet(encoded.OmittedFields)
+	if err := checkFootprint(document, p); err != nil {
 		return err
 	}
-	if err := (&kindChecker{scanner{document: encoded.Body}, newOmittedSet(encoded.OmittedFields)}).checkValue(p, 0, false); err != nil {
+	isDecoded, hasOwnKinds := decodeCanonical(document, marks, pointer.Elem(), p)
+	if !isDecoded {
+		if err := decodeStandard(document, marks, pointer, p); err != nil {
+			return err
+		}
+	}
+	// The marks have the sender's names, which document lacks after a rename.
+	if hasOwnKinds && p.traits&hasFormerNames == 0 || len(marks) == 0 && !bytes.Contains(encoded.Body, []byte("null")) {
+		return nil
+	}
+	if err := (&kindChecker{scanner{document: encoded.Body}, marks}).checkValue(p, 0, false); err != nil {
 		return err
 	}
 	return nil
 }
 
-func decodeDocument(encoded envelope.Envelope, pointer reflect.Value, p *plan) error {
+// decodeStandard decodes with encoding/json, and refuses a document of which that has lost a part.
+func decodeStandard(document []byte, omitted omittedSet, pointer reflect.Value, p *plan) error {
 	target := pointer.Interface()
-	document := applyDeclaredChanges(encoded.Body, p, false)
-	if err := checkFootprint(document, p); err != nil {
-		return err
-	}
-	if decodeCanonical(document, pointer.Elem(), p) {
-		return nil
-	}
 	if p.traits&(canLoseOnDecode|canIgnoreMembers) == canIgnoreMembers && decodeStrictly(document, target) {
 		return nil
 	}
@@ -53,7 +58,7 @@ func decodeDocument(encoded envelope.Envelope, pointer reflect.Value, p *plan) e
 	if recorder.isEqual {
 		return nil
 	}
-	return compareDocuments(document, recorder.reencoded, p, newOmittedSet(encoded.OmittedFields))
+	return compareDocuments(document, recorder.reencoded, p, omitted)
 }
 
 // reencodingRecorder receives the one write of a json.Encoder, and copies it only if it differs from document.

@@ -23,17 +23,16 @@ func (h pathHash) extend(nameHash uint64) pathHash {
 	return h*multiplier + pathHash(nameHash)
 }
 
-// omittedSet holds the leading bits of path hashes.
-type omittedSet map[uint32]struct{}
+// omittedSet holds the leading bits of path hashes, in ascending order.
+type omittedSet []uint32
 
 func (h pathHash) truncate() uint32 { return uint32(h >> (64 - envelope.HashBits)) }
 
 func newOmittedSet(hashes []uint32) omittedSet {
-	omitted := omittedSet{}
-	for _, hash := range hashes {
-		omitted[hash] = struct{}{}
+	if slices.IsSorted(hashes) {
+		return hashes
 	}
-	return omitted
+	return slices.Sorted(slices.Values(hashes))
 }
 
 // omittedList collects the leading bits of path hashes, for which a map would cost more than the encoding of the document.
@@ -56,6 +55,6 @@ func (l *omittedList) sortDistinct() []uint32 {
 }
 
 func (s omittedSet) contains(path pathHash) bool {
-	_, ok := s[path.truncate()]
-	return ok
+	_, isFound := slices.BinarySearch(s, path.truncate())
+	return isFound
 }
