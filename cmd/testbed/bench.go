@@ -48,6 +48,7 @@ It runs after the kernel, or for latency in turns with it.`,
 	addReplicasFlag(command, &options.Replicas)
 	flags.BoolVar(&options.SkipFloor, "skip-floor", false, "do not measure the floor")
 	flags.BoolVar(&options.TracesPhases, "phases", false, "split the latency of a typical call and of the slowest 1% into phases")
+	flags.BoolVar(&options.HasArchive, "archive", false, "give the kernels an archive in a directory on the same disk, and print its lag")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory on the disk to measure (default: the temporary directory)")
 	addJSONFlag(command, &asJSON)
 	return command

@@ -38,6 +38,8 @@ type Report struct {
 
 	// CollectedBytesPerCall is what GC deleted. It is 0 if the retention outlasts the run.
 	CollectedBytesPerCall float64 `json:"collected_bytes_per_call"`
+	// ArchiveLagMaxSeconds is the longest time from a commit until the archive had it, up to the end of the window.
+	ArchiveLagMaxSeconds float64 `json:"archive_lag_max_seconds,omitempty"`
 	// Takeovers counts the moves of instances within the window. The other counters lack what a kernel had counted when it moved.
 	Takeovers int64 `json:"takeovers"`
 	// CoreMicrosecondsPerCall is the busy time of the cores that the benchmark may use, with kernel threads and interrupts, and
@@ -77,6 +79,7 @@ func computeCoreRates(measured *measurement) (microsecondsPerCall, busyShare flo
 func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
 	r.Calls, r.Takeovers = computeRates(measured, window), measured.Counters.Takeovers
 	r.CoreMicrosecondsPerCall, r.CoreBusyShare = computeCoreRates(measured)
+	r.ArchiveLagMaxSeconds = measured.Counters.MaxArchiveLag.Seconds()
 	if large := &measured.LargeLatency; large.Count() > 0 {
 		r.LargeCalls, r.LargeP50Ms, r.LargeP99Ms = large.Count(), large.QuantileMilliseconds(0.5), large.QuantileMilliseconds(0.99)
 	}
@@ -117,6 +120,9 @@ func writeFixedRates(output io.Writer, label string, rates []FixedRate) {
 func (r *Report) WriteText(output io.Writer) {
 	r.Calls.WriteText(output)
 	fmt.Fprintf(output, "GC          %.0f bytes of records deleted per call\n", r.CollectedBytesPerCall)
+	if r.ArchiveLagMaxSeconds > 0 {
+		fmt.Fprintf(output, "archive     a lag of at most %.2f s\n", r.ArchiveLagMaxSeconds)
+	}
 	if r.LargeCalls > 0 {
 		fmt.Fprintf(output, "large calls %d, p50 %.0f ms, p99 %.0f ms\n", r.LargeCalls, r.LargeP50Ms, r.LargeP99Ms)
 	}
