@@ -18,10 +18,14 @@ func (n *Node) getHealthStats() base.HealthStats {
 func (n *Node) explainHealth() string {
 	h := &n.health
 	switch fault := h.describeFault(); {
+	case len(h.brokenLinks) > 0 && h.score.IsSlow: // A slow node can fail the test of a link.
+		return fault + " " + describeSlowness(h.slowScore)
 	case len(h.brokenLinks) > 0:
 		return fault
 	case fault != "" && h.report.Penalty > 0:
 		return fault + " Other nodes run its instances meanwhile."
+	case fault != "" && h.isSlowByItself():
+		return fault + " It keeps its instances, because their own work saturates its cores."
 	case fault != "" && n.canMoveInstances():
 		return fault + " It keeps its instances until the service's move budget has recovered."
 	case fault != "":

@@ -58,7 +58,10 @@ func (n *Node) recordMove(id uint64, mustSend bool) {
 		return
 	}
 	b.knownMoves = append(b.knownMoves[max(len(b.knownMoves)+1-maxKnownMoves, 0):], id)
-	if b.budget.RecordMove(n.getTime(), len(n.targets.nodes), n.random); !mustSend {
+	nodes := n.targets.nodes
+	index := slices.IndexFunc(nodes, func(node placement.Node) bool { return node.Name == n.options.Self.Name })
+	turn := (id>>1 + uint64(index+1)) % uint64(max(len(nodes), 1))
+	if b.budget.RecordMove(n.getTime(), len(nodes), int(turn)); !mustSend {
 		return
 	}
 	frame := binary.LittleEndian.AppendUint64(bytes.Clone(moveFramePrefix), id)

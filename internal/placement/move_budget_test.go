@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,10 +10,10 @@ import (
 func TestMoveBudgetBoundsTheMovesOfAnHour(t *testing.T) {
 	for nodeCount, expected := range map[int]struct{ burst, total int }{3: {3, 62}, 100: {6, 65}, 1000: {34, 633}} {
 		var budget MoveBudget
-		random, moveCount := rand.New(rand.NewPCG(1, 1)), 0
+		moveCount := 0
 		for now := time.Second; now < time.Hour; now += 200 * time.Millisecond {
 			for budget.HasMove(now) {
-				budget.RecordMove(now, nodeCount, random)
+				budget.RecordMove(now, nodeCount, 0)
 				moveCount++
 			}
 			if now == time.Second {
@@ -28,7 +27,7 @@ func TestMoveBudgetBoundsTheMovesOfAnHour(t *testing.T) {
 func TestOverdraftOfMoveBudgetIsBoundedAndRepaid(t *testing.T) {
 	var budget MoveBudget
 	for range 100 {
-		budget.RecordMove(time.Second, 3, rand.New(rand.NewPCG(1, 1)))
+		budget.RecordMove(time.Second, 3, 1)
 	}
 	assert.False(t, budget.HasMove(4*time.Minute))
 	assert.True(t, budget.HasMove(4*time.Minute+2*time.Second))

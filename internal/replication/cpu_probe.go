@@ -12,7 +12,7 @@ import (
 const (
 	// cpuProbeWork exceeds any quota of less than half a core in the usual period of 100 ms.
 	cpuProbeWork    = 50 * time.Millisecond
-	cpuProbeTimeout = 500 * time.Millisecond
+	cpuProbeTimeout = 250 * time.Millisecond
 	// A node needs two probes to count a wait against itself, so the first long one is repeated after cpuProbeRetryDelay.
 	cpuProbeInterval   = 10 * time.Second
 	cpuProbeRetryDelay = 500 * time.Millisecond
@@ -30,8 +30,8 @@ type cpuProbe struct {
 	isRequested, wasRequested bool
 }
 
-// getOwnWait is halved, so that a share of 0.3 cores or more makes no node slow by itself.
-func (p *cpuProbe) getOwnWait() time.Duration { return min(p.waits[0], p.waits[1]) / 2 }
+// getOwnWait deducts slownessMargin, so that a share of 0.3 cores or more makes no node slow by itself.
+func (p *cpuProbe) getOwnWait() time.Duration { return min(p.waits[0], p.waits[1]) - slownessMargin }
 
 // tickCPUProbe takes whether the score is much longer than its reference.
 func (n *Node) tickCPUProbe(now time.Duration, isSlower bool) {

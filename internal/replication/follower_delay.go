@@ -11,15 +11,12 @@ type followerDelay struct {
 	// pendingIndex is the last entry of the message that was sent at sentAt, or 0.
 	pendingIndex uint64
 	sentAt       time.Duration
-	// measured is the shorter of the last two samples, so that one late acknowledgement does not change it.
+	// measured is the shorter of the last two samples, so that one late acknowledgement does not change it. It is 0 before the second.
 	measured, lastSample, sampledAt time.Duration
 }
 
 func (d *followerDelay) recordAcknowledgement(now time.Duration) {
 	sample := now - d.sentAt
-	if d.sampledAt == 0 {
-		d.lastSample = sample
-	}
 	d.measured, d.lastSample, d.sampledAt, d.pendingIndex = min(sample, d.lastSample), sample, now, 0
 }
 

@@ -16,11 +16,16 @@ import (
 //     therefore do not look different while all disks change their speed.
 //   - A peer that sends no score, as b445def9, is never faster.
 const (
-	// A delay is much longer than another if it exceeds slownessFactor times that one by slownessMargin.
-	slownessFactor = 3
-	slownessMargin = 60 * time.Millisecond
+	// A delay is much longer than another if it exceeds slownessFactor times that one by slownessMargin. On saturated hosts, where
+	// every delay is long, it suffices to exceed twice that one by saturatedMargin.
+	slownessFactor  = 3
+	slownessMargin  = 60 * time.Millisecond
+	saturatedMargin = 250 * time.Millisecond
 	// slownessTimeout is how long a node must be slow before the verdict, and at most how long the verdict outlasts the cause.
 	slownessTimeout = 3 * time.Second
+	// That time counts twice while the waits for the network and the processor exceed their threshold by queueFactor. Such a queue
+	// keeps growing, and delays the handover itself.
+	queueFactor = 4
 	// A tick that is minInterruption late, a stalled log and a failover are interruptions. They count once two are less than
 	// interruptionMemory apart, with the length of the shorter one divided by interruptionDivisor.
 	minInterruption     = 500 * time.Millisecond
@@ -29,7 +34,7 @@ const (
 )
 
 func isMuchLonger(delay, reference time.Duration) bool {
-	return delay > slownessFactor*reference+slownessMargin
+	return delay > min(slownessFactor*reference+slownessMargin, 2*reference+saturatedMargin)
 }
 
 // delaySamples holds the latest samples of a delay, newest first.
@@ -133,6 +138,8 @@ func (n *Node) tickHealth(now, tickDelay time.Duration) {
 	isSlower, step := h.ReferenceScore > 0 && isMuchLonger(h.Score, h.ReferenceScore), n.getTickInterval()+min(tickDelay, minInterruption)
 	if !isSlower {
 		step = -step
+	} else if isMuchLonger((h.RoundTrip+h.CPUQueueing)/queueFactor, h.ReferenceScore) {
+		step += n.getTickInterval()
 	}
 	h.slowTime = min(max(h.slowTime+step, 0), slownessTimeout)
 	h.IsSlow = h.slowTime == slownessTimeout || h.IsSlow && h.slowTime > 0

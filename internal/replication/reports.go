@@ -39,7 +39,7 @@ func (l *leadership) handleResponse(p *peer, m *raftpb.Message) {
 
 func (l *leadership) handleRestart(node string) {
 	if f := l.findFollower(node); f != nil {
-		f.isRestarted, f.report = f.matchIndex > 0, report{}
+		f.isRestarted, f.report, f.delay = f.matchIndex > 0, report{}, followerDelay{}
 		f.abortStream()
 		f.retryStreamAt, f.streamFailureCount = 0, 0
 	}

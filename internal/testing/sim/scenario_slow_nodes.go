@@ -87,9 +87,10 @@ func runSlowNodesScenario(s *simulation) error {
 		return err
 	}
 	drawDuration := func(low, high time.Duration) time.Duration { return world.DrawLogUniform(random, low, high) }
-	isUniform, slowdown := random.IntN(3) == 0, world.DrawLogUniform(random, 500, 700)
-	if isUniform { // A group whose replicas all lag by seconds loses its leader anyway.
-		slowdown /= 3
+	// A simulated core delays no timer, so a node whose queue grows without bound would keep sending heartbeats that it never could.
+	isUniform, slowdown := random.IntN(3) == 0, world.DrawLogUniform(random, 400, 480)
+	if isUniform {
+		slowdown /= 2
 	}
 	fault := world.DrawElement(random,
 		newSlowDiskFault(drawDuration(200*time.Millisecond, 500*time.Millisecond)),
@@ -109,13 +110,13 @@ func runSlowNodesScenario(s *simulation) error {
 	return cmp.Or(f.waitUntilSettled(func() error { return cmp.Or(f.checkBalanced(), f.checkIdle()) }), f.checkFinalHistory())
 }
 
-// callAllInstancesFor starts five calls a second to each instance of trucks.
+// callAllInstancesFor starts five calls a second to each instance of trucks. Instances that outnumber the nodes share that rate.
 func (f *fleet) callAllInstancesFor(duration time.Duration) {
 	names, caller := f.instanceNames[1:], f.findActivation(f.caller.Name)
 	for index, end := 0, f.Elapsed()+duration; f.Elapsed() < end; index++ {
 		plan := f.newPlan(names[index%len(names)])
 		caller.process.Go(func() { caller.app.Perform(caller.ctx, plan) })
-		f.Sleep(200 * time.Millisecond / time.Duration(len(names)))
+		f.Sleep(200 * time.Millisecond / time.Duration(min(len(names), len(f.machines))))
 	}
 }
 

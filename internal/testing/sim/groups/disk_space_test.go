@@ -29,6 +29,7 @@ func TestFullFollowersRefuseLargeChangeAndFreeItsParts(t *testing.T) {
 					if number != 3 {
 						return
 					}
+					s.Sleep(300 * time.Millisecond) // A follower whose disk fills under a slice that it has accepted cannot refuse that one.
 					// The followers measure their space before the slice arrives. Only in the first case does the leader learn it in time.
 					s.hosts[1].disk.FreeBytes, s.hosts[2].disk.FreeBytes = freeBytes, freeBytes
 					if freeBytes < 2*largeSliceBytes {
