@@ -1,5 +1,7 @@
 package base
 
+import "time"
+
 // Network opens connections that carry opaque frames between instances. No method blocks on a
 // peer.
 type Network interface {
@@ -14,6 +16,16 @@ type Network interface {
 	// Close closes the listener and every connection. No event follows its return.
 	Close() error
 }
+
+// AcceptLimiter is a Network whose inbound handshakes can wait for other work.
+type AcceptLimiter interface {
+	// LimitAccepts precedes Listen. Each inbound connection then waits until admit returns true, which is asked again every
+	// AcceptPollInterval. No two calls of admit overlap.
+	LimitAccepts(admit func() bool)
+}
+
+// AcceptPollInterval is explained at AcceptLimiter.
+const AcceptPollInterval = 10 * time.Millisecond
 
 // NetworkHandler receives a Network's events, from any goroutine. The events of one connection
 // arrive in order: HandleOpen, any number of HandleFrame, HandleClose.

@@ -83,6 +83,9 @@ type Engine struct {
 	submittedLookups map[base.CallID]*submittedLookup
 	// wasAvailable is set once the machine has allowed transactions.
 	wasAvailable atomic.Bool
+	// isSaturated says that the latest batch has left work for the next. jobCount counts the short handlers and hooks that have run.
+	isSaturated atomic.Bool
+	jobCount    atomic.Uint64
 	// isUnconfirmed says that the latest committed mode is base.ModeUnconfirmed.
 	isUnconfirmed atomic.Bool
 	isActive      atomic.Bool

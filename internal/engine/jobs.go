@@ -26,6 +26,7 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 		return
 	}
 	e.running.job = key
+	e.jobCount.Add(1)
 	response, err := e.executeJob(job)
 	e.running.job = jobKey{}
 	switch storeErr := e.store.Err(); {

@@ -61,7 +61,7 @@ func newModel(t *testing.T, callerCount, capacity int, roundTrip time.Duration) 
 		capacity: capacity, delay: roundTrip / 2, host: &callerHost{}, now: time.Hour, events: map[time.Duration][]func(){},
 	}
 	for range callerCount {
-		caller := &modelCaller{Window: NewWindow(base.MethodName{}, m.limits.Standing, m.limits)}
+		caller := &modelCaller{Window: NewWindow(base.MethodName{}, m.limits.Standing, m.limits, 0)}
 		caller.flow, m.callers = m.admission.NewFlow(caller), append(m.callers, caller)
 	}
 	return m

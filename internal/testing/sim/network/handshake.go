@@ -1,6 +1,10 @@
 package network
 
-import "time"
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
 
 // handshakeCost is the CPU time of one end, on a core whose world.CPU.Slowdown is 1.
 const handshakeCost = 600 * time.Microsecond
@@ -13,12 +17,39 @@ func connectEndpoints(dialer, listener *Endpoint, dialedPeer string) {
 	dialer.connections, listener.connections = append(dialer.connections, outbound), append(listener.connections, inbound)
 	outbound.queueHandshake(func() {
 		inbound.scheduleArrival(func() {
-			inbound.queueHandshake(func() {
+			inbound.queueAccept(func() {
 				outbound.scheduleArrival(outbound.reportOpen)
 				inbound.reportOpen()
 			})
 		})
 	})
+}
+
+// LimitAccepts implements base.AcceptLimiter.
+func (e *Endpoint) LimitAccepts(admit func() bool) { e.admit = admit }
+
+// queueAccept is queueHandshake for an inbound connection, which waits for its admission and for the earlier ones.
+func (c *connection) queueAccept(finish func()) {
+	e := c.endpoint
+	if e.admit == nil {
+		c.queueHandshake(finish)
+		return
+	}
+	e.accepts.PushBack(func() {
+		if !e.admit() {
+			e.postEvent(base.AcceptPollInterval, e.accepts.Front())
+			return
+		}
+		c.queueHandshake(func() {
+			finish()
+			if e.accepts.PopFront(); e.accepts.Len() > 0 {
+				e.accepts.Front()()
+			}
+		})
+	})
+	if e.accepts.Len() == 1 {
+		e.accepts.Front()()
+	}
 }
 
 // queueHandshake calls finish after the work of this end. One handshake at a time uses the core, as in package transport.

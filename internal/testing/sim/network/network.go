@@ -87,7 +87,10 @@ type Endpoint struct {
 	connections []*connection
 	// handshakes wait for the CPU, except for the first.
 	handshakes deque.Deque[func()]
-	isClosed   bool
+	// accepts wait for admit, which is the argument of LimitAccepts.
+	accepts  deque.Deque[func()]
+	admit    func() bool
+	isClosed bool
 }
 
 // NewEndpoint returns an endpoint that closes when process is killed.
