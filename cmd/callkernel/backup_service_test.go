@@ -3,14 +3,12 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/servicewide"
 )
 
@@ -23,7 +21,8 @@ func listDirectory(t *testing.T, path string) (names []string) {
 	return names
 }
 
-func TestServiceBackupIsRestoredByTheDocumentedCommands(t *testing.T) {
+// TestRestoreInPlaceRecoversCopiedBackups restores such a backup.
+func TestServiceBackupWritesOneFilePerInstance(t *testing.T) {
 	t.Parallel()
 	d := startAccountNodes(t, 2, 20)
 	directory := d.getPath("backups/first")
@@ -32,25 +31,6 @@ func TestServiceBackupIsRestoredByTheDocumentedCommands(t *testing.T) {
 	assert.Contains(t, d.runCLI(exitUsage, "backup", "-s", "payments", directory).stderr, "a directory of its own")
 	assert.Equal(t, "instance    integrity_check\npayments.1  ok\n",
 		d.runCLI(0, "sql", "--database", filepath.Join(directory, "payments.1.db"), "PRAGMA integrity_check").stdout)
-
-	for index := range d.nodes {
-		d.stopAtOnce(index)
-	}
-	for index, node := range d.nodes {
-		config := node.Config()
-		if config.DataDirectory = t.TempDir(); index == 0 {
-			require.NoError(t, os.CopyFS(filepath.Join(config.DataDirectory, config.Name+".db.replicas"), os.DirFS(directory)))
-		}
-		d.startNode(index, config)
-	}
-	d.waitForStatus(exitUnreachable, func(instance adminapi.InstanceStatus) bool {
-		return instance.Error != nil && strings.Contains(instance.Error.Message, "callkernel recover")
-	})
-	for _, instance := range []string{"payments.0", "payments.1"} {
-		t.Log(captureCommand(t, d.addFlags([]string{"recover", instance, "--timeout=2s"})...))
-	}
-	assert.Equal(t, 20, d.sumOverInstances("SELECT count(*) FROM accounts"))
-	require.NoError(t, openAccount(t.Context(), d.nodes[0], "after the restore"))
 }
 
 func TestServiceBackupContinuesAnIncompleteOne(t *testing.T) {
