@@ -81,12 +81,25 @@ type ScheduleStats = base.ScheduleStats
 //	Syncs     uint64 // of the node's log and replicas
 //	Takeovers uint64 // how often a node from OpenNode has begun to run an instance
 //	Failovers uint64 // those in which the previous leader did not hand the instance over
-//	Problem   string // why the service's instances do not exist yet, or ""
+//	Problem   string // why the service's instances do not exist yet, or why the node avoids running them, or ""
+//	Health    HealthStats
 //	Replicas  []ReplicaStats
 //
 //	LatestFailovers []Failover // at most 16, oldest first
 //	Membership      MembershipStats
 type NodeStats = base.NodeStats
+
+// HealthStats is the score by which a slow node loses its instances. Its fields are:
+//
+//	Score          time.Duration // the time that the node adds to a commit, as the sum of the next four
+//	SyncTime       time.Duration
+//	RoundTrip      time.Duration // to the nearest replica
+//	CPUQueueing    time.Duration
+//	Interruptions  time.Duration // from repeated pauses and failovers
+//	ReferenceScore time.Duration // what a majority of the other replicas reaches; 0 while idle
+//	IsSlow         bool          // Score has been much higher than that for seconds
+//	AvoidedFor     time.Duration // for how long the node will at least be the last choice for its instances
+type HealthStats = base.HealthStats
 
 // MembershipStats is a node's copy of the record of its service. Its fields are:
 //

@@ -106,6 +106,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: This node keeps taking instances over from nodes that have failed. Run `callkernel nodes`.
+      - alert: CallkernelNodeSlow
+        expr: avg_over_time(callkernel_node_is_slow[15m]) > 0.1
+        labels: {severity: warning}
+        annotations:
+          summary: The node's disk, network or CPU is much slower than those of its service. `callkernel status` says which.
       - alert: CallkernelNodeProblem
         expr: callkernel_node_has_problem == 1
         for: 5m

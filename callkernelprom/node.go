@@ -15,6 +15,8 @@ const instanceLabel = "instance_name"
 var (
 	nodeReplicasMetric = declareMetric("node_replicas", "Replicas that the node holds.")
 	nodeProblemMetric  = declareMetric("node_has_problem", "1 while the node lacks instances that its service should have.")
+	healthScoreMetric  = declareMetric("node_health_score_seconds", "Time that the node's disk, network and CPU add to a commit.")
+	nodeSlowMetric     = declareMetric("node_is_slow", "1 while the node's health score is much higher than those of the other replicas.")
 	nodeSyncsMetric    = declareMetric("node_syncs_total", "Syncs of the node's replication log and replicas.")
 	takeoversMetric    = declareMetric("node_takeovers_total", "Times that the node has begun to run an instance.")
 	failoversMetric    = declareMetric("node_failovers_total", "Takeovers from a node that did not hand the instance over.")
@@ -62,6 +64,8 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 func (s metricSink) addNode(stats callkernel.NodeStats) {
 	s.addGauge(nodeReplicasMetric, float64(len(stats.Replicas)))
 	s.addFlag(nodeProblemMetric, stats.Problem != "")
+	s.addGauge(healthScoreMetric, stats.Health.Score.Seconds())
+	s.addFlag(nodeSlowMetric, stats.Health.IsSlow)
 	s.addCounter(nodeSyncsMetric, stats.Syncs)
 	s.addCounter(takeoversMetric, stats.Takeovers)
 	s.addCounter(failoversMetric, stats.Failovers)

@@ -49,11 +49,13 @@ tests:
       - {series: 'callkernel_node_failovers_total{instance="healthy"}', values: 0x17 3 3 3}
       - {series: 'callkernel_node_has_problem{instance="unhealthy"}', values: 1x20}
       - {series: 'callkernel_node_has_problem{instance="healthy"}', values: 0x20}
+      - {series: 'callkernel_node_is_slow{instance="unhealthy"}', values: 0x18 1 0}
+      - {series: 'callkernel_node_is_slow{instance="healthy"}', values: 1 0x19}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 100m
         exp_samples:
-          - {labels: '{instance="unhealthy"}', value: 7}
+          - {labels: '{instance="unhealthy"}', value: 8}
   - name: every archive alert fires for the unhealthy node and none for the healthy one
     interval: 5m
     input_series:
