@@ -54,6 +54,7 @@ type earlyResults struct {
 
 func runEarlyResultsScenario(s *simulation) error {
 	e := &earlyResults{customs: &customs{simulation: s, effects: map[string][]string{}}}
+	e.drawSettings()
 	e.startServices()
 	if err := e.WaitUntil(time.Minute, e.CheckIdle); err != nil {
 		return err
@@ -81,7 +82,7 @@ func runEarlyResultsScenario(s *simulation) error {
 	return nil
 }
 
-func (e *earlyResults) startServices() {
+func (e *earlyResults) drawSettings() {
 	random, defaults := e.Random(), e.limits
 	e.limits = drawLimits(random)
 	e.limits.Retention, e.limits.RetentionBytes, e.limits.RejectionTimeout = defaults.Retention, defaults.RetentionBytes, time.Hour
@@ -91,6 +92,9 @@ func (e *earlyResults) startServices() {
 	e.ChecksInvariants, e.RollbackProbability = true, world.DrawElement(random, 0, 0, 0.02, 0.3)
 	e.WakeDelay = e.drawLatency(time.Microsecond, 200*time.Microsecond)
 	e.Network.Latency = e.drawLatency(50*time.Microsecond, 20*time.Millisecond)
+}
+
+func (e *earlyResults) startServices() {
 	e.Services = []callkernel.Service{{Name: "booking", Instances: 1}, {Name: "payments", Instances: 1}}
 	application := cluster.Application{ConfigureNode: func(process *cluster.Process, config *callkernel.NodeConfig, _ *base.Environment) {
 		config.Setup = func(ctx context.Context, k *callkernel.Kernel) error { return setUpCharges(ctx, k, process) }
