@@ -176,7 +176,7 @@ func (f *Forwarder) searchOwner(ctx context.Context, id base.CallID) (owner stri
 	search := &ownerSearch{remainingCount: len(names)}
 	for _, name := range names {
 		f.scheduler.Go(func() {
-			_, err := f.sendRequest(searchCtx, &request{kind: kindRead, instance: name, callID: id})
+			_, err := f.sendRequest(searchCtx, &request{kind: kindRead, instance: name, callID: id, condition: record.AnyRecord})
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			if search.addAnswer(name, err) {

@@ -82,7 +82,7 @@ type response struct {
 
 // isWait reports whether r is a kindRead that can last as long as its call.
 func (r *request) isWait() bool {
-	return r.kind == kindRead && (r.condition.Kind != record.WaitForRevision || r.condition.MinRevision > 0)
+	return r.kind == kindRead && r.condition != record.AnyRecord && (r.condition.Kind != record.WaitForRevision || r.condition.MinRevision > 0)
 }
 
 // newFailure is not inlined, which would add a response to the stack frames of the tasks that wait.

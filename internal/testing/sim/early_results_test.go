@@ -108,11 +108,12 @@ func (s earlyScript) setCalleeReachable(isReachable bool) {
 }
 
 // killLeader returns once another node runs the caller.
-func (s earlyScript) killLeader() {
+func (s earlyScript) killLeader() (restart func()) {
 	leader := s.findLeader().Instance
 	leader.Kill()
-	leader.BeginOutage()
+	restart = leader.BeginOutage()
 	s.Sleep(3 * time.Second)
+	return restart
 }
 
 func TestFinalCommitJoinsNextCallOrFollowsWithinDelay(t *testing.T) {
@@ -134,18 +135,15 @@ func TestOnlyReadsOfInheritedCallWaitForCallee(t *testing.T) {
 	runEarlyScript(t, func(s earlyScript) {
 		id := s.callAndWait(1)
 		s.setCalleeReachable(false)
-		s.killLeader()
+		restart := s.killLeader()
 		require.EqualValues(t, 1, s.GetCounter("unconfirmed_call_inherited"))
+		restart()
 		s.Sleep(10 * time.Minute)
 
 		_, err := s.readState(id)
 		require.ErrorContains(t, err, "is unconfirmed")
-		require.Equal(t, id, s.submitCharge(1), "a resubmission")
 		var cancelID callkernel.CancelID
-		for _, process := range s.ListProcesses("booking") { // A follower first has to find the call's instance.
-			if process == nil {
-				continue
-			}
+		for _, process := range s.ListProcesses("booking") { // The restarted node first has to find the call's instance.
 			done := s.Controller().NewSignal()
 			process.Go(func() {
 				defer done.Notify()
@@ -156,6 +154,7 @@ func TestOnlyReadsOfInheritedCallWaitForCallee(t *testing.T) {
 			require.NoError(t, done.Wait(s.Controller().Context()))
 			require.NoError(t, err, "a cancel")
 		}
+		require.Equal(t, id, s.submitCharge(1), "a resubmission")
 		require.NoError(t, s.runOnLeader(func(ctx context.Context, _ *callkernel.Node, k *callkernel.Kernel) error {
 			for _, err := range k.FindCalls(ctx, callkernel.CallFilter{Labels: map[string]string{"key": "0"}}) {
 				return err
