@@ -71,10 +71,11 @@ func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
 	}
 }
 
-// With one call at a time, no sync is shared. Calls at the ends of the window count in part, which minCallCount keeps within the tolerance.
+// With one call at a time, only a result that was returned early shares a sync, with the next call.
+// Calls at the ends of the window count in part, which minCallCount keeps within the tolerance.
 func TestFloorSyncsEachWriteOnAMajority(t *testing.T) {
 	const minCallCount = 20
-	for replicaCount, expectedSyncCount := range map[int]int64{1: 3, 3: 6, 5: 9} {
+	for replicaCount, expectedSyncCount := range map[int]int64{1: 3, 3: 4, 5: 6} {
 		measured := new(measurement)
 		for duration := time.Second; measured.FinishedCount < minCallCount; duration *= 2 {
 			require.Less(t, duration, maxWindow, "%d replicas finish only %d calls", replicaCount, measured.FinishedCount)
