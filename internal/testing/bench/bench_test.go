@@ -62,6 +62,7 @@ func TestRunChecksCallsAndMeasuresFloor(t *testing.T) {
 				assert.Equal(t, result.CallsOffered, result.CallsDone+result.CallsCancelled)
 			}
 			assert.Equal(t, benchmarks[name].load.Large.CallsPerSecond > 0, result.LargeCalls > 0)
+			assert.Positive(t, result.FinalCommitP50Ms)
 			assert.Positive(t, result.FloorCPUMicrosecondsPerCall)
 			assert.Positive(t, result.FloorSyncsPerCall)
 			remaining, err := os.ReadDir(dataDirectory)

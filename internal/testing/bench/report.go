@@ -29,6 +29,10 @@ type Report struct {
 	FixedRates      []FixedRate `json:"fixed_rates,omitempty"`
 	FloorFixedRates []FixedRate `json:"floor_fixed_rates,omitempty"`
 
+	// These are the quantiles of the time until the caller has committed the outcome. The overhead ends when Wait returns it.
+	FinalCommitP50Ms float64 `json:"final_commit_p50_ms"`
+	FinalCommitP99Ms float64 `json:"final_commit_p99_ms"`
+
 	Phases []Phase `json:"phases,omitempty"`
 
 	// LargeCalls is the number of large calls in the window. The other latencies and rates are those of the small calls.
@@ -80,6 +84,8 @@ func (r *Report) setKernelRates(measured *measurement, window time.Duration) {
 	r.Calls, r.Takeovers = computeRates(measured, window), measured.Counters.Takeovers
 	r.CoreMicrosecondsPerCall, r.CoreBusyShare = computeCoreRates(measured)
 	r.ArchiveLagMaxSeconds = measured.Counters.MaxArchiveLag.Seconds()
+	r.FinalCommitP50Ms = measured.FinalCommitLatency.QuantileMilliseconds(0.5)
+	r.FinalCommitP99Ms = measured.FinalCommitLatency.QuantileMilliseconds(0.99)
 	if large := &measured.LargeLatency; large.Count() > 0 {
 		r.LargeCalls, r.LargeP50Ms, r.LargeP99Ms = large.Count(), large.QuantileMilliseconds(0.5), large.QuantileMilliseconds(0.99)
 	}
@@ -119,6 +125,7 @@ func writeFixedRates(output io.Writer, label string, rates []FixedRate) {
 // WriteText prints the report for a terminal.
 func (r *Report) WriteText(output io.Writer) {
 	r.Calls.WriteText(output)
+	fmt.Fprintf(output, "committed   p50 %.2f ms, p99 %.2f ms until the caller's final commit\n", r.FinalCommitP50Ms, r.FinalCommitP99Ms)
 	fmt.Fprintf(output, "GC          %.0f bytes of records deleted per call\n", r.CollectedBytesPerCall)
 	if r.ArchiveLagMaxSeconds > 0 {
 		fmt.Fprintf(output, "archive     a lag of at most %.2f s\n", r.ArchiveLagMaxSeconds)
