@@ -77,6 +77,8 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 // failed, was cancelled or is in doubt, it returns the call's error. ctx ends the wait, not the
 // call.
 //
+// Wait can return once the callee has committed the outcome, before this instance has. Every later read of the call shows it.
+//
 // In a long handler, prefer [Method.RunChild]. If you use Wait there, derive ctx from the handler's: the
 // kernel otherwise cannot see that the run waits, and a drain or an ordering key can block both for ever.
 func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (Resp, error) {

@@ -61,6 +61,9 @@ func OpenDB() *sql.DB { return engine.OpenContextPool() }
 
 // GetStatus returns the status of a call as this transaction sees it. The call cannot change
 // before the transaction commits.
+//
+// If a [Method.Wait] may have returned an outcome that the transaction lacks, a View waits here and gets the current status. Any other
+// function gets an error, is discarded whatever it returns, and runs again later.
 func (tx *Tx) GetStatus(_ context.Context, id CallID) (Status, error) {
 	call, err := tx.unwrap().ReadCall(id, engine.NoPayloads)
 	if err != nil {
