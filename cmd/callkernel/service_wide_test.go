@@ -115,3 +115,17 @@ func TestDataCommandsNeedAWholeSelection(t *testing.T) {
 		d.runCLI(exitUsage, "sql", "--address", address, "-i", "payments.0,payments.7", "SELECT 1")
 	}
 }
+
+func TestDataCommandsWorkOnASingleCopyFromOpen(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	d.payments.Exec("CREATE TABLE cards (id); INSERT INTO cards VALUES (7)")
+	d.runCLI(0, "backup", "-s", "payments,web", d.getPath("backup"))
+	d.payments.Exec("DROP TABLE cards")
+	script := d.getPath("repair.sql")
+	require.NoError(t, os.WriteFile(script, []byte("CREATE TABLE cards AS SELECT * FROM restored.cards"), 0o600))
+	assert.Contains(t, d.runCLI(0, "repair", "-s", "payments", "--from", d.getPath("backup"), script, "--yes").stdout, "created table cards")
+	d.stopNode(d.payments)
+	d.payments.Start()
+	assert.Equal(t, "instance    id\npayments-1  7\n", d.runCLI(0, "sql", "-s", "payments", "SELECT * FROM cards").stdout)
+}

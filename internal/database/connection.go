@@ -23,8 +23,8 @@ type connection struct {
 	idleAdapter *adapter
 	// hasPlainTimes says that plainTimesTable is committed, and mayRollBackPlainTimes that the writer has created it since its last commit.
 	hasPlainTimes, mayRollBackPlainTimes bool
-	// hasRestoredSchema says that a repair has attached its copy in the current transaction.
-	hasRestoredSchema bool
+	// restoredOnlyTables is nil unless a repair has attached its copy in the current transaction. It has the lower-case names that only the copy has.
+	restoredOnlyTables map[string]bool
 }
 
 func openConnection(options sqlite.Options) (*connection, error) {

@@ -82,7 +82,7 @@ func (g *guard) checkStatement(prepared *sqlite.Statement, text string) error {
 }
 
 func (g *guard) authorize(action sqlite.Action) error {
-	if action.Schema == RestoredSchema && !g.isRepair { // The copy stays attached for the rest of the repair's batch.
+	if !g.isRepair && g.conn.usesRestoredSchema(action) {
 		return base.Errorf(base.CodeStatementDenied, "table %q does not exist, except in the copy that a repair has attached", action.First)
 	}
 	switch action.Code {

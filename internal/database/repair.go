@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	sqlite3 "modernc.org/sqlite/lib"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
@@ -54,7 +57,7 @@ func (tx *Tx) RunRepairScript(ctx context.Context, copyPath, script string) (cha
 	if err := tx.conn.kernelScripts.exec(ctx, "ATTACH ? AS "+RestoredSchema, []any{location.String()}); err != nil {
 		return changes, base.Errorf(base.CodeInvalidArgument, "attach the copy: %s", err.Error())
 	}
-	tx.conn.hasRestoredSchema = true
+	tx.conn.restoredOnlyTables = map[string]bool{}
 	schemaBefore, err := tx.conn.readSchemaObjects()
 	if err != nil {
 		return changes, tx.db.recordFailure(err)
@@ -69,7 +72,7 @@ func (tx *Tx) RunRepairScript(ctx context.Context, copyPath, script string) (cha
 	}
 	schemaAfter, err := tx.conn.readSchemaObjects()
 	changes.Schema = describeSchemaChanges(schemaBefore, schemaAfter)
-	return changes, tx.db.recordFailure(err)
+	return changes, tx.db.recordFailure(cmp.Or(err, tx.conn.readRestoredOnlyTables()))
 }
 
 // CheckForeignKeys runs the check with which RunMigration ends, for a function that is about to discard its changes.
@@ -130,12 +133,30 @@ func runRepairStatement(ctx context.Context, prepared statement, isInTransaction
 	return ctx.Err()
 }
 
+func (c *connection) readRestoredOnlyTables() error {
+	const query = "SELECT lower(name) FROM " + RestoredSchema + ".sqlite_schema EXCEPT SELECT lower(name) FROM main.sqlite_schema"
+	return c.kernelScripts.query(context.Background(), query, func(row Row) error {
+		c.restoredOnlyTables[row.Text(0)] = true
+		return nil
+	}, nil)
+}
+
+// usesRestoredSchema protects the later functions of a repair's batch, for which SQLite would take a missing table from the copy. It names
+// no schema for a table of which a statement reads no column.
+func (c *connection) usesRestoredSchema(action sqlite.Action) bool {
+	if c.restoredOnlyTables == nil {
+		return false
+	}
+	isUnqualifiedRead := action.Code == sqlite3.SQLITE_READ && action.Schema == ""
+	return action.Schema == RestoredSchema || isUnqualifiedRead && c.restoredOnlyTables[strings.ToLower(action.First)]
+}
+
 // detachRestoredSchema follows the end of a transaction.
 func (c *connection) detachRestoredSchema() error {
-	if !c.hasRestoredSchema {
+	if c.restoredOnlyTables == nil {
 		return nil
 	}
-	c.hasRestoredSchema = false
+	c.restoredOnlyTables = nil
 	return c.exec("DETACH " + RestoredSchema)
 }
 

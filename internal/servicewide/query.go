@@ -4,11 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
@@ -23,26 +22,30 @@ type QueryFunc func(ctx context.Context, target adminapi.Target, output io.Write
 // Rows is the complete result of a query. It is in temporary files, so that a slow consumer holds no snapshot on a node, a failover
 // can restart one instance's rows, and nothing is printed of an incomplete result.
 type Rows struct {
-	Columns   []string
-	directory string
-	replies   []adminapi.Reply[adminapi.SQLResult]
+	Columns []string
+	// files has one for each instance. They have no names, so no rows remain after a kill or a closed pipe.
+	files   map[string]*os.File
+	replies []adminapi.Reply[adminapi.SQLResult]
 }
 
 // RunQuery returns the rows of every instance, which must be closed, or else the failures or an error.
 func (o Operation) RunQuery(ctx context.Context, query QueryFunc) (*Rows, []adminapi.Failure, error) {
-	directory, err := os.MkdirTemp("", "callkernel-sql-")
-	if err != nil {
-		return nil, nil, fmt.Errorf("set TMPDIR to a directory for the rows: %w", err)
-	}
-	rows := &Rows{directory: directory}
-	rows.replies = runOnInstances(ctx, o, true, func(ctx context.Context, target adminapi.Target) (adminapi.SQLResult, error) {
-		file, err := os.Create(rows.getPath(target.Name))
-		if err != nil {
-			return adminapi.SQLResult{}, err
+	rows := &Rows{files: map[string]*os.File{}}
+	for _, target := range o.Instances {
+		file, err := os.CreateTemp("", "callkernel-sql-")
+		if err == nil {
+			rows.files[target.Name], err = file, os.Remove(file.Name())
 		}
-		output := bufio.NewWriterSize(io.MultiWriter(file, o.Progress), rowBufferBytes)
+		if err != nil {
+			rows.Close()
+			return nil, nil, fmt.Errorf("create a temporary file for the rows, in TMPDIR: %w", err)
+		}
+	}
+	rows.replies = runOnInstances(ctx, o, true, func(ctx context.Context, target adminapi.Target) (adminapi.SQLResult, error) {
+		// A repetition overwrites the earlier rows, and Scan reads only as many as its result counts.
+		output := bufio.NewWriterSize(io.MultiWriter(io.NewOffsetWriter(rows.files[target.Name], 0), o.Progress), rowBufferBytes)
 		result, err := query(ctx, target, output)
-		return result, errors.Join(err, output.Flush(), file.Close())
+		return result, cmp.Or(err, output.Flush())
 	})
 	failures := adminapi.ListFailures(rows.replies)
 	if len(failures) == 0 {
@@ -68,8 +71,6 @@ func (r *Rows) compareColumns() (failures []adminapi.Failure) {
 	return failures
 }
 
-func (r *Rows) getPath(instance string) string { return filepath.Join(r.directory, instance) }
-
 // Scan calls visit for each row, by instance, until that fails. It can be repeated. visit must not keep values.
 func (r *Rows) Scan(ctx context.Context, visit func(instance string, values []any) error) error {
 	for _, reply := range r.replies {
@@ -81,11 +82,7 @@ func (r *Rows) Scan(ctx context.Context, visit func(instance string, values []an
 }
 
 func (r *Rows) scanInstance(ctx context.Context, reply adminapi.Reply[adminapi.SQLResult], visit func(string, []any) error) error {
-	file, err := os.Open(r.getPath(reply.Instance))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+	file := io.NewSectionReader(r.files[reply.Instance], 0, math.MaxInt64)
 	input, values := bufio.NewReaderSize(file, rowBufferBytes), make([]any, len(r.Columns))
 	for range reply.Result.RowCount {
 		if err := cmp.Or(ctx.Err(), adminapi.DecodeRow(input, values)); err != nil {
@@ -98,5 +95,9 @@ func (r *Rows) scanInstance(ctx context.Context, reply adminapi.Reply[adminapi.S
 	return nil
 }
 
-// Close removes the temporary files.
-func (r *Rows) Close() { os.RemoveAll(r.directory) }
+// Close frees the temporary files.
+func (r *Rows) Close() {
+	for _, file := range r.files {
+		_ = file.Close() // Its content is no longer needed.
+	}
+}
