@@ -105,8 +105,7 @@ func (c instanceClient) findPath(ctx context.Context, b baseName, at base.WallTi
 			path.nextErr = err
 			continue
 		case err != nil:
-			segments := search.tracePath(candidate)
-			return path, c.explainSegmentError(b, segments[:len(segments)-1], err)
+			return path, c.explainSegmentError(b, search.tracePath(candidate), err)
 		case lastIndex >= b.end && (path.segments == nil || lastIndex > path.lastIndex):
 			path.segments, path.lastIndex, path.generation = search.tracePath(candidate), lastIndex, content.generation
 		}
@@ -119,11 +118,12 @@ func (c instanceClient) findPath(ctx context.Context, b baseName, at base.WallTi
 	return path, nil
 }
 
-// explainSegmentError names the latest state before a damaged segment, which follows b and intact. It keeps nil.
-func (c instanceClient) explainSegmentError(b baseName, intact []listedSegment, err error) error {
-	if base.GetCode(err) != base.CodeCorrupt || len(intact) == 0 || intact[len(intact)-1].last < b.end {
+// explainSegmentError names the latest state from b that does not need the last of segments, whose error is err.
+func (c instanceClient) explainSegmentError(b baseName, segments []listedSegment, err error) error {
+	damaged := segments[len(segments)-1]
+	if base.GetCode(err) != base.CodeCorrupt || len(segments) == 1 || damaged.after < b.end || damaged.time <= b.time {
 		return err
 	}
-	at := formatWallTime(max(intact[len(intact)-1].time, b.time))
-	return fmt.Errorf("%w. For the state of instance %s before it, pass --at %s", err, c.instance, at)
+	at := min(max(segments[len(segments)-2].time, b.time), damaged.time-1) // The slices of a large commit have the same time.
+	return fmt.Errorf("%w. For the state of instance %s before it, pass --at %s", err, c.instance, formatWallTime(at))
 }

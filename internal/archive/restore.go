@@ -119,7 +119,7 @@ func (r *restoration) applySegments(ctx context.Context) error {
 				err = r.applySegment(name, buffer)
 			}
 			if err != nil {
-				return c.explainSegmentError(plan.base, plan.segments[:first+index], err)
+				return c.explainSegmentError(plan.base, plan.segments[:first+index+1], err)
 			}
 			r.addProgress(listed.size)
 		}

@@ -3,14 +3,17 @@ package archive_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 func TestEachCommitCanBeRestoredAcrossMoves(t *testing.T) {
@@ -230,4 +233,59 @@ func TestReadOnlyArchiveIsNotWritten(t *testing.T) {
 	s.insertRow(10)
 	s.stopNodes()
 	assert.Empty(t, s.listFiles("payments"))
+}
+
+func TestForcedReplicaBeginsAnotherHistory(t *testing.T) {
+	s := newTestService(t, 3)
+	s.startNodes()
+	s.waitUntilArchived()
+	before := s.insertRow(10)
+	s.insertRow(10)
+	s.waitUntilArchived()
+	survivor, _ := s.waitForRunner()
+	index := slices.Index(s.nodes, survivor)
+	s.stopNodes()
+	s.nodes, s.configs = s.nodes[index:index+1], s.configs[index:index+1]
+	s.startNodes()
+	s.waitUntil("the instance is forced", func() bool { return s.nodes[0].ForceInstance(s.ctx, instanceName) == nil })
+	s.insertRow(10)
+	s.waitUntilArchived()
+	s.requireRowCount(1, before)
+	s.requireRowCount(3, time.Time{})
+	assert.Len(t, s.surveyInstance().Periods, 2)
+}
+
+func TestSuccessorBeginsAnotherHistory(t *testing.T) {
+	s := newTestService(t, 1)
+	s.configs[0].Development = false
+	s.startNodes()
+	kerneltest.InitService(s.ctx, t, s.nodes[0], s.configs[0].Directory)
+	s.waitUntilArchived()
+	s.insertRow(10)
+	before := s.insertRow(10)
+	s.insertRow(10)
+	s.waitUntilArchived()
+	s.stopNodes()
+	s.configs[0].DataDirectory = t.TempDir()
+	s.startNodes()
+	_, err := s.nodes[0].CreateSuccessor(s.ctx, instanceName)
+	require.NoError(t, err)
+	s.insertRow(10)
+	s.waitUntilArchived()
+	s.requireRowCount(2, before)
+	s.requireRowCount(1, time.Time{})
+}
+
+func TestInvalidConfigurationIsRefused(t *testing.T) {
+	s := newTestService(t, 1)
+	for expected, config := range map[string]callkernel.ArchiveConfig{
+		"exactly one of":          {},
+		"package s3archive":       {Directory: "s3://backups"},
+		"Archive.Interval is neg": {Directory: s.directory, Interval: -1},
+		"key file":                {Directory: s.directory, KeyFile: filepath.Join(s.directory, "missing.key")},
+	} {
+		s.config = config
+		_, err := callkernel.OpenNode(s.ctx, s.configs[0])
+		assert.ErrorContains(t, err, expected)
+	}
 }

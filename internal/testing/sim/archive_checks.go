@@ -115,7 +115,9 @@ func (a *archivedFleet) hasManifest(instance string) bool {
 // samplePast restores the time of expected, unless that precedes the first base or the retention.
 func (a *archivedFleet) samplePast(expected restoredState) error {
 	state, err := a.restoreState(archive.Target{Instance: expected.instance, At: expected.at, AllowsEarlier: true}, nil)
-	if base.GetCode(err) == base.CodeExpired && (expected.minChecksum == 0 || a.getTrueTime().Sub(expected.at) > a.limits.Archive.Retention) {
+	// A write that arrives late can return the manifest of an expired base, until the next pruning.
+	if isPruned := a.getTrueTime().Sub(expected.at) > a.limits.Archive.Retention; isPruned && base.GetCode(err) == base.CodeCorrupt ||
+		base.GetCode(err) == base.CodeExpired && (isPruned || expected.minChecksum == 0) {
 		return nil
 	}
 	expected.checksum = state.Checksum

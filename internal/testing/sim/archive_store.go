@@ -112,7 +112,10 @@ func (r remoteStore) sendRequest(ctx context.Context, isWrite bool, apply func()
 
 func (r remoteStore) Put(ctx context.Context, name string, data []byte) error {
 	data = bytes.Clone(data)
-	return r.sendRequest(ctx, true, func() { _ = r.store.Put(ctx, name, data) })
+	return r.sendRequest(ctx, true, func() {
+		r.store.simulation.Tracef(world.TopicLog, r.process.Name(), "the archive stores %s", name)
+		_ = r.store.Put(ctx, name, data)
+	})
 }
 
 func (r remoteStore) Get(ctx context.Context, name string) ([]byte, error) {
@@ -133,6 +136,7 @@ func (r remoteStore) List(ctx context.Context, prefix, startAfter string, limit 
 func (r remoteStore) Delete(ctx context.Context, name string) error {
 	return r.sendRequest(ctx, false, func() {
 		r.store.simulation.Counters["archive_object_pruned"]++
+		r.store.simulation.Tracef(world.TopicLog, r.process.Name(), "the archive deletes %s", name)
 		_ = r.store.Delete(ctx, name)
 	})
 }
