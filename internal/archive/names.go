@@ -18,7 +18,7 @@ import (
 //	nodes/NODE                                                     the marks of a node; the only object that is replaced
 //	instances/INSTANCE/bases/HISTORY-END-START-TIME-COPY           the manifest of a base
 //	instances/INSTANCE/HISTORY/pages/START-COPY/NUMBER             a part of its pages
-//	instances/INSTANCE/HISTORY/log/LAST-AFTER-TIME                 a segment. LAST has two slashes, which keep directories small.
+//	instances/INSTANCE/HISTORY/log/LAST-AFTER-TIME-BYTES           a segment. LAST has two slashes, which keep directories small.
 //
 // Any other name is ignored, and never deleted.
 const (
@@ -69,6 +69,8 @@ type segmentName struct {
 	history     history
 	after, last uint64
 	time        base.WallTime
+	// changeBytes is the size of its commits, which a restore needs in memory.
+	changeBytes uint64
 }
 
 // listedSegment is a segment with the size of its object.
@@ -109,7 +111,7 @@ func (c instanceClient) formatLogPosition(h history, index uint64) string {
 }
 
 func (c instanceClient) formatSegmentName(s segmentName) string {
-	return fmt.Sprintf("%s-%016x-%016x", c.formatLogPosition(s.history, s.last), s.after, s.time)
+	return fmt.Sprintf("%s-%016x-%016x-%08x", c.formatLogPosition(s.history, s.last), s.after, s.time, s.changeBytes)
 }
 
 // parseDataName returns the history of a segment or part, and its last or start index.
@@ -130,7 +132,7 @@ func (c instanceClient) parseDataName(name string) (h history, index uint64, isV
 func (c instanceClient) parseSegmentName(h history, name string) (s segmentName, isValid bool) {
 	var wallTime uint64
 	_, numbers, _ := strings.Cut(strings.TrimPrefix(name, c.prefix), "/"+logDirectory)
-	isValid = parseNumbers(strings.ReplaceAll(numbers, "/", ""), &s.last, &s.after, &wallTime)
+	isValid = parseNumbers(strings.ReplaceAll(numbers, "/", ""), &s.last, &s.after, &wallTime, &s.changeBytes)
 	s.history, s.time = h, base.WallTime(wallTime)
 	return s, isValid && s.after <= s.last && c.formatSegmentName(s) == name
 }

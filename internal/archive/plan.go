@@ -85,7 +85,7 @@ func (c instanceClient) planFromBase(ctx context.Context, target Target, b baseN
 	}
 	plan := &Plan{Bytes: loaded.size, target: target, client: c, base: b, manifest: loaded, segmentPath: path}
 	for _, listed := range path.segments {
-		plan.Bytes += listed.size
+		plan.Bytes += int64(listed.changeBytes)
 	}
 	return plan, nil
 }

@@ -10,8 +10,13 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
-// prefetchBytes bounds the stored size of the segments that a restore requests at once.
-const prefetchBytes = 8 << 20
+// Consecutive segments are applied together as a window, which writes a page once however many of them change it. A window takes the memory
+// of a part, and windowTaskCount of them are read at once.
+const (
+	maxWindowBytes    = 4 << 20
+	maxWindowSegments = 256
+	windowTaskCount   = 5
+)
 
 // restoration is one attempt of Reader.Restore.
 type restoration struct {
@@ -56,7 +61,10 @@ func (r *restoration) writeDatabase(ctx context.Context) error {
 	err := r.writePart(ctx, 0)
 	if err == nil {
 		err = RunForEach(ctx, plan.client.scheduler, plan.manifest.countParts()-1, partSlotCount, func(ctx context.Context, index int) error {
-			return r.writePart(ctx, index+1)
+			if err := r.writePart(ctx, index+1); err != nil {
+				return err
+			}
+			return r.rebuilder.SyncIfDue()
 		})
 	}
 	if base.GetCode(err) == base.CodeCorrupt {
@@ -96,60 +104,77 @@ func (r *restoration) writePart(ctx context.Context, number int) error {
 	})
 }
 
-// applySegments requests several segments at once, since most are small, and applies them in order.
+// splitIntoWindows returns the end of each window in segments.
+func splitIntoWindows(segments []listedSegment) (ends []int) {
+	start, byteCount := 0, uint64(0)
+	for index, listed := range segments {
+		if byteCount += listed.changeBytes; index > start && (byteCount > maxWindowBytes || index-start == maxWindowSegments) {
+			ends, start, byteCount = append(ends, index), index, listed.changeBytes
+		}
+	}
+	return append(ends, len(segments))
+}
+
+// applySegments reads later windows while it applies one.
 func (r *restoration) applySegments(ctx context.Context) error {
-	plan, c := r.plan, r.plan.client
-	r.position.Index = plan.base.start
-	var buffer []byte
-	for first := 0; first < len(plan.segments); {
-		window := selectWindow(plan.segments[first:])
-		objects, errs := make([][]byte, len(window)), make([]error, len(window))
-		if err := RunForEach(ctx, c.scheduler, len(window), requestCount, func(ctx context.Context, index int) error {
-			objects[index], errs[index] = c.fetchObject(ctx, c.formatSegmentName(window[index].segmentName))
-			return nil
-		}); err != nil {
+	scheduler, slots := r.plan.client.scheduler, r.reader.partSlots
+	r.position.Index = r.plan.base.start
+	bounds := append([]int{0}, splitIntoWindows(r.plan.segments)...)
+	// A window that waits for an earlier one must not hold the slot which that needs.
+	acquiring, applying := &sequencer{scheduler: scheduler}, &sequencer{scheduler: scheduler}
+	return RunForEach(ctx, scheduler, len(bounds)-1, windowTaskCount, func(ctx context.Context, index int) error {
+		if err := acquiring.runInTurn(ctx, index, func() error { return slots.acquireSlot(ctx) }); err != nil {
 			return err
 		}
-		for index, listed := range window {
-			name, err := c.formatSegmentName(listed.segmentName), errs[index]
-			if err == nil {
-				buffer, err = openObject(buffer, name, objects[index], c.keys)
+		buffer := buffers.Get()
+		entries, readErr := r.readWindow(ctx, bounds[index], bounds[index+1], buffer)
+		err := applying.runInTurn(ctx, index, func() error {
+			if readErr != nil || len(entries) == 0 {
+				return readErr
 			}
-			if err == nil {
-				err = r.applySegment(name, buffer)
+			r.position.Index = entries[len(entries)-1].Index
+			if err := r.rebuilder.ApplyEntries(entries); err != nil {
+				return fmt.Errorf("apply the commits of instance %s up to index %d: %w", r.plan.target.Instance, r.position.Index, err)
 			}
-			if err != nil {
-				return c.explainSegmentError(plan.base, plan.segments[:first+index+1], err)
-			}
-			r.addProgress(listed.size)
+			return nil
+		})
+		buffers.Put(buffer)
+		if slots.releaseSlot(); err != nil {
+			return err
 		}
-		first += len(window)
-	}
-	return nil
+		return r.rebuilder.SyncIfDue()
+	})
 }
 
-// selectWindow returns the first of segments that fit prefetchBytes, and at least one.
-func selectWindow(segments []listedSegment) []listedSegment {
-	count, byteCount := 1, segments[0].size
-	for ; count < min(len(segments), 16*requestCount) && byteCount+segments[count].size <= prefetchBytes; count++ {
-		byteCount += segments[count].size
-	}
-	return segments[:count]
-}
-
-func (r *restoration) applySegment(name string, data []byte) error {
-	var content segment
-	if err := decodeContent(name, data, &content); err != nil {
-		return err
-	}
-	var entries []database.Entry
-	for _, commit := range content.commits {
-		if commit.Index > r.plan.base.start && commit.Index <= r.plan.lastIndex {
-			entries, r.position.Index = append(entries, commit.Entry), commit.Index
+// readWindow returns the entries of the plan in the segments from start up to end. Those of the first segment refer to buffer.
+func (r *restoration) readWindow(ctx context.Context, start, end int, buffer *[]byte) (entries []database.Entry, _ error) {
+	plan, c := r.plan, r.plan.client
+	contents, errs := make([]segment, end-start), make([]error, end-start)
+	if err := RunForEach(ctx, c.scheduler, end-start, requestCount, func(ctx context.Context, index int) error {
+		name, data := c.formatSegmentName(plan.segments[start+index].segmentName), new([]byte)
+		if index == 0 {
+			data = buffer
 		}
+		if *data, errs[index] = c.getObject(ctx, name, *data); errs[index] == nil {
+			errs[index] = decodeContent(name, *data, &contents[index])
+		}
+		if IsUnreadable(errs[index]) { // The error of the first such segment names the last intact state.
+			return nil
+		}
+		return errs[index]
+	}); err != nil {
+		return nil, err
 	}
-	if err := r.rebuilder.ApplyEntries(entries); err != nil {
-		return fmt.Errorf("apply object %s: %w", name, err)
+	for index, content := range contents {
+		if errs[index] != nil {
+			return nil, c.explainSegmentError(plan.base, plan.segments[:start+index+1], errs[index])
+		}
+		for _, commit := range content.commits {
+			if commit.Index > plan.base.start && commit.Index <= plan.lastIndex {
+				entries = append(entries, commit.Entry)
+			}
+		}
+		r.addProgress(int64(plan.segments[start+index].changeBytes))
 	}
-	return nil
+	return entries, nil
 }

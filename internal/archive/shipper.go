@@ -276,7 +276,7 @@ func (s *Shipper) writeSegment() error {
 		if err := content.addChange(change); err != nil {
 			return err
 		}
-		name.time = change.Time.Wall
+		name.time, name.changeBytes = change.Time.Wall, name.changeBytes+uint64(len(change.Changes))
 	}
 	if err := a.countWrite(s.client.putContent(s.lifetime, s.client.formatSegmentName(name), &content)); err != nil {
 		return err

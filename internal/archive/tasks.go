@@ -61,6 +61,40 @@ func (s *semaphore) releaseSlot() {
 	s.waiters = s.waiters[1:]
 }
 
+// sequencer runs a step of concurrent tasks in the order of their indexes, which start at 0.
+type sequencer struct {
+	scheduler base.Scheduler
+	mutex     sync.Mutex
+	nextIndex int
+	waiters   map[int]base.Signal
+}
+
+// runInTurn calls step once that of each lower index has succeeded. After an error, the later ones wait until their context ends.
+func (s *sequencer) runInTurn(ctx context.Context, index int, step func() error) error {
+	signal := s.scheduler.NewSignal()
+	s.mutex.Lock()
+	if s.waiters == nil {
+		s.waiters = map[int]base.Signal{}
+	}
+	if s.waiters[index] = signal; index == s.nextIndex {
+		signal.Notify()
+	}
+	s.mutex.Unlock()
+	if err := signal.Wait(ctx); err != nil {
+		return err
+	}
+	if err := step(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.waiters, index)
+	if s.nextIndex++; s.waiters[s.nextIndex] != nil {
+		s.waiters[s.nextIndex].Notify()
+	}
+	return nil
+}
+
 // RunForEach calls run for each index below count, in ascending order and on up to taskCount tasks. It returns the first error, which
 // ends the context of the other calls.
 func RunForEach(ctx context.Context, scheduler base.Scheduler, count, taskCount int, run func(ctx context.Context, index int) error) error {

@@ -145,11 +145,16 @@ func (c *Cursor) selectEntries(after uint64, maxBytes int) (entries []*raftpb.En
 	case after < g.log.base.Index:
 		return nil, nil, ErrTrimmed
 	}
-	last := after + 1
-	for last < g.changeIndex && (!completesChange(g.log.getEntry(last)) || g.log.countBytes(after, last) < maxBytes) {
+	last := after
+	for byteCount := 0; last < g.changeIndex; {
 		last++
+		entry := g.log.getEntry(last)
+		if byteCount += max(g.log.countBytes(last-1, last), estimateDecompressedBytes(entry)); byteCount >= maxBytes &&
+			(completesChange(entry) || isLargePart(entry)) {
+			break
+		}
 	}
-	entries = g.log.selectEntries(after, last, math.MaxInt, maxBytes)
+	entries = g.log.selectEntries(after, last, math.MaxInt, math.MaxInt)
 	times = make([]base.Instant, len(entries))
 	for offset, entry := range entries {
 		times[offset] = g.findCommitTime(entry.GetIndex())

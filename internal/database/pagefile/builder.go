@@ -2,16 +2,20 @@ package pagefile
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
+
+// builderSyncBytes is the size of the pages after which a Builder syncs.
+const builderSyncBytes = 32 << 20
 
 // Builder makes a database from the pages of a snapshot and the changes that follow its position. It verifies each page as it
 // writes it and keeps the checksum of the whole file, so the result needs no scan.
 type Builder struct {
 	file    summedFile
 	replica *ReplicaFile
-	// mutex guards file.checksum and invalidPages among the calls of WritePages.
+	// mutex orders the calls of WritePages, which would otherwise spin on the file's lock in the operating system.
 	mutex        sync.Mutex
 	invalidPages InvalidPages
 }
@@ -21,6 +25,10 @@ type summedFile struct {
 	base.File
 	pageBytes int
 	checksum  uint64
+	// size is at least that of the file.
+	size int64
+	// unsyncedBytes counts only the writes that extend the file. A page that is written again is likely to change once more.
+	unsyncedBytes atomic.Int64
 }
 
 // NewBuilder requires an empty file. It fails with CodeCorrupt unless firstPage begins a database.
@@ -50,12 +58,23 @@ func (b *Builder) WritePages(pages []byte, offset int64) error {
 		}
 	}
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.file.checksum ^= checksum
 	for _, number := range invalidNumbers {
 		b.invalidPages[number] = struct{}{}
 	}
-	b.mutex.Unlock()
+	b.file.noteWrite(pages, offset)
 	return writeAt(b.file.File, pages, offset)
+}
+
+// SyncIfDue lets the disk work while further pages are written. It is safe for concurrent use with WritePages and Apply, and returns at once during
+// another call. It also bounds the dirty pages, which count toward a container's memory.
+func (b *Builder) SyncIfDue() error {
+	if count := b.file.unsyncedBytes.Load(); count < builderSyncBytes || !b.file.unsyncedBytes.CompareAndSwap(count, 0) {
+		return nil
+	}
+	_, err := b.replica.TrySync()
+	return err
 }
 
 // Apply writes a batch that is not empty.
@@ -94,13 +113,21 @@ func SelectRollbackMode(file base.File) error {
 }
 
 func (f *summedFile) WriteAt(pages []byte, offset int64) (int, error) {
-	if err := f.toggleChecksums(offset, offset+int64(len(pages))); err != nil {
+	if err := f.toggleChecksums(offset, min(offset+int64(len(pages)), f.size)); err != nil {
 		return 0, err
 	}
 	for start := 0; start < len(pages); start += f.pageBytes {
 		f.checksum ^= getStoredChecksum(uint32((offset+int64(start))/int64(f.pageBytes))+1, pages[start:][:f.pageBytes])
 	}
+	f.noteWrite(pages, offset)
 	return f.File.WriteAt(pages, offset)
+}
+
+func (f *summedFile) noteWrite(pages []byte, offset int64) {
+	if end := offset + int64(len(pages)); end > f.size {
+		f.unsyncedBytes.Add(end - f.size)
+		f.size = end
+	}
 }
 
 func (f *summedFile) Truncate(size int64) error {

@@ -39,6 +39,7 @@ var (
 	tableBytes  = flag.Int64("table-bytes", 2e9, "size of the table's values")
 	randomShare = flag.Float64("random-share", 0.5, "share of each value that is random, and so cannot be compressed")
 	updateCount = flag.Int("updates", 100_000, "number of rows that are updated after the base copy")
+	isLogOnly   = flag.Bool("log-only", false, "archive the table while it is filled, so that no base copy has it")
 	isEncrypted = flag.Bool("encrypted", true, "encrypt the archive")
 	parentPath  = flag.String("directory", "", "where the temporary directory is created")
 )
@@ -75,7 +76,11 @@ func runBenchmark(ctx context.Context) error {
 		args, err = append(args, "--archive-key", config.KeyFile), os.WriteFile(config.KeyFile, []byte(hex.EncodeToString(key)), 0o600)
 	}
 	path := filepath.Join(root, "ledger-1.db")
-	if err := errors.Join(err, runKernel(ctx, path, nil, fillTable), runKernel(ctx, path, config, updateRows)); err != nil {
+	var firstConfig *callkernel.ArchiveConfig
+	if *isLogOnly {
+		firstConfig = config
+	}
+	if err := errors.Join(err, runKernel(ctx, path, firstConfig, fillTable), runKernel(ctx, path, config, updateRows)); err != nil {
 		return err
 	}
 	var result report
@@ -105,7 +110,9 @@ func runKernel(ctx context.Context, path string, archive *callkernel.ArchiveConf
 	if err != nil {
 		return err
 	}
-	ctx = base.WithEnvironment(ctx, base.Environment{AdjustLimits: func(limits *base.Limits) { limits.Archive.BaseBytesPerSecond = 1 << 30 }})
+	ctx = base.WithEnvironment(ctx, base.Environment{AdjustLimits: func(limits *base.Limits) {
+		limits.Archive.BaseBytesPerSecond, limits.Archive.MinBaseInterval = 1<<30, time.Hour
+	}})
 	k, err := callkernel.Open(ctx, callkernel.Config{
 		Instance: "ledger-1", Path: path, Directory: directory, Insecure: true, Development: true, Archive: archive,
 	})
