@@ -62,8 +62,8 @@ func (n *Node) createGroups() {
 	}
 	for _, name := range slices.DeleteFunc(n.listCreatableInstances(missing), n.hasRetiredGroup) {
 		requested[name] = true
-		switch {
-		case state.requested[name]:
+		switch _, hasReplica := n.statuses[name]; {
+		case state.requested[name] && hasReplica: // A replica that was being deleted has ignored the request.
 		case creation == replication.CreateEmpty && n.isNewInstance(name) && (!n.record.IsRestored || n.getPublishedLock() != nil):
 			n.noteCreation()
 			n.replicas.CreateFirstGroup(name)

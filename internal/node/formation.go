@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -132,6 +133,9 @@ func (n *Node) advanceFormation() {
 	if n.mustDiscardRecord() {
 		n.discardRecord()
 	}
+	if n.record.Deployment == 0 && n.init.request.DiscardedID != 0 && !n.holdsData() {
+		n.discardKnownConfigurations()
+	}
 	if n.init.isDiscarding = n.init.isDiscarding && (n.holdsData() || n.record.savedDigest != n.record.digest); n.init.isDiscarding {
 		return
 	}
@@ -177,6 +181,16 @@ func (n *Node) discardRecord() {
 	n.record.base, n.entries, n.targets = membership.Record{}, entryState{}, targetCache{}
 	for _, conn := range n.members.conns {
 		conn.record, conn.isMerged = nil, false
+	}
+}
+
+// discardKnownConfigurations deletes the empty replicas that know the members of a discarded group. They would tell the other nodes of
+// that group, which then blocks the creation of the next one.
+func (n *Node) discardKnownConfigurations() {
+	for _, name := range slices.Sorted(maps.Keys(n.statuses)) {
+		if len(n.statuses[name].Members) > 0 {
+			n.replicas.DiscardEmptyReplica(name)
+		}
 	}
 }
 

@@ -13,3 +13,6 @@
 2,000 first starts that each lost a disk then found one more failure. After `init` had discarded a formation, a node took a report from before
 that for proof that an instance exists, and `init` returned a lock without having created it. During a formation, only reports with its id count now.
 `TestReplicaOfDiscardedFormationCompletesNoLaterOne` checks that.
+
+Seed 8005287, one of 3,500, had a third cause. A discard skipped nodes without data, whose empty replicas then spread the joint configuration of the lost creator
+again. They now delete those replicas too, which `TestInitDiscardsJointConfigurationThatOnlyEmptyReplicasKnow` checks.

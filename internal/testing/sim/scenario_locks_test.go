@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 )
@@ -114,4 +116,51 @@ func TestRecoveredInstanceFailsOverAtOnce(t *testing.T) {
 		killNode(o.getMachine(o.findActivation(soleInstance).process.Instance))
 		return o.callInstance(soleInstance, crashStallTimeout)
 	}))
+}
+
+// The node that replaces the creator learns the first joint configuration from the others, and has no data when init discards it.
+func TestInitDiscardsJointConfigurationThatOnlyEmptyReplicasKnow(t *testing.T) {
+	scenario := Scenario{run: func(s *simulation) error {
+		s.HasManualInit = true
+		f, err := newFleet(s, callkernel.Service{Name: "trucks", Instances: 1}, 3)
+		if err != nil {
+			return err
+		}
+		o := &orchestrator{fleet: f, monitor: new(commitMonitor)}
+		for _, m := range f.machines {
+			o.equipMachine(m)
+			m.Start()
+		}
+		o.Sleep(time.Second)
+		o.startTask(0, func() { _, _ = o.fetchLock(f.machines[0], callkernel.InitOptions{}, time.Second) }) // The loss interrupts it.
+		var creator *machine
+		for ; creator == nil && o.Elapsed() < time.Minute; o.Sleep(20 * time.Microsecond) {
+			creator = findLeaderOfPromotedFollower(f.machines)
+		}
+		killNode(creator)
+		o.addNodes(1)
+		o.unpublishNodes(creator)
+		if err := o.waitForTasks(); err != nil {
+			return err
+		}
+		o.Sleep(20 * time.Second)
+		_, err = o.repeatInit(o.drawNode, callkernel.InitOptions{})
+		return err
+	}}
+	for seed := range uint64(6) {
+		assert.Empty(t, scenario.runOnce(seed, nil).Failure, "seed %d", seed)
+	}
+}
+
+// findLeaderOfPromotedFollower returns nil unless a follower knows that it votes.
+func findLeaderOfPromotedFollower(nodes []*machine) *machine {
+	for _, m := range nodes {
+		for _, replica := range m.Process.Node.GetStats().Replicas {
+			isOwnVote := func(member base.MemberStats) bool { return member.Node == m.Name && member.Voter }
+			if replica.Leader != "" && replica.Leader != m.Name && slices.ContainsFunc(replica.Members, isOwnVote) {
+				return nodes[slices.IndexFunc(nodes, func(leader *machine) bool { return leader.Name == replica.Leader })]
+			}
+		}
+	}
+	return nil
 }
