@@ -59,6 +59,11 @@ func (h forwardingHost) ParksWaits(node string) bool {
 	return m != nil && m.report.DatabaseFormat > record.DecisionFormat
 }
 
+func (h forwardingHost) CanLeaveFullDisk(instance string) bool {
+	replicas := h.getReplicas()
+	return replicas != nil && !h.isPinned() && replicas.HasSpaceOnlyOnFollowers(instance)
+}
+
 func (h forwardingHost) DrawRandom() uint64 {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
-	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // A leader whose kernel does not work gives its instance up, if another node can run it. The cause may follow the instance, as a
@@ -18,9 +17,11 @@ const (
 	// blockedTimeout bounds the time in which a kernel fails its health check. A liveness probe usually restarts the process later.
 	blockedTimeout = 20 * time.Second
 	// idleMigrationTimeout bounds the time in which the function of a migration runs no SQL, if a node of another build can run the
-	// instance. A node of the same build would repeat the function, which may only be slow, so uniformMigrationTimeout applies otherwise.
+	// instance. A node of the same build may have other settings, or else repeats a function that may only be slow. So each replica gets
+	// uniformMigrationTimeout, except that the last one to try gets lastMigrationTimeout.
 	idleMigrationTimeout    = 20 * time.Second
-	uniformMigrationTimeout = 10 * time.Minute
+	uniformMigrationTimeout = time.Minute
+	lastMigrationTimeout    = 10 * time.Minute
 	// avoidanceTime is how long the node is then the last choice for the instance. It grows faster than the timeouts, so that
 	// the share of time which the retries cost falls.
 	avoidanceTime = 3 * time.Minute
@@ -46,6 +47,8 @@ type stallWatch struct {
 	stalledTime time.Duration
 	commitIndex uint64
 	migration   engine.MigrationSample
+	// isLastAttempt says that every other replica had given the instance up at some time during this execution.
+	isLastAttempt bool
 	// stall is set while the timeout has passed.
 	stall error
 }
@@ -56,6 +59,10 @@ func (n *Node) enterPhase(started *instance, opened *engine.Engine, phase startP
 	if started.engine == opened {
 		started.phase, started.setupKernel, started.stalledTime = phase, kernel, 0
 	}
+}
+
+func (e *execution) isMigrating() bool {
+	return !e.isStarted && e.setupKernel != nil && e.setupKernel.migrationCount.Load() > 0
 }
 
 // checkStalls runs on each tick.
@@ -90,10 +97,7 @@ func (n *Node) findStall(running *instance) (timeout time.Duration, cause error)
 	case base.GetCode(err) == base.CodeUnresponsive:
 		return blockedTimeout, err
 	case running.migration != engine.MigrationSample{} && running.migration == previousMigration && !n.isPinned():
-		if n.hasOtherBuild(running) {
-			return idleMigrationTimeout, errMigrationStalled
-		}
-		return uniformMigrationTimeout, errMigrationStalled
+		return n.getMigrationTimeout(running), errMigrationStalled
 	case running.isStarted || running.commitIndex != previousIndex || running.engine.IsWaitingForMajority():
 	case running.phase == phaseLoading:
 		return startTimeout, errLoadStalled
@@ -103,13 +107,22 @@ func (n *Node) findStall(running *instance) (timeout time.Duration, cause error)
 	return 0, nil
 }
 
-// hasOtherBuild reports whether a node with another executable has a replica of the instance, and could run it.
-func (n *Node) hasOtherBuild(running *instance) bool {
-	return slices.ContainsFunc(n.statuses[running.name].Members, func(replica replication.MemberStatus) bool {
+func (n *Node) getMigrationTimeout(running *instance) time.Duration {
+	hasCandidate, hasUntriedCandidate := false, false
+	for _, replica := range n.statuses[running.name].Members {
 		m := n.members.byName[replica.Node]
-		return m != nil && replica.IsResponding && m.report.IsMovable && !m.report.IsLeaving && m.report.isOtherBuild(n.build) &&
-			m.report.SchemaVersion >= running.schemaVersion
-	})
+		if m == nil || !replica.IsResponding || !m.report.IsMovable || m.report.IsLeaving || m.report.SchemaVersion < running.schemaVersion {
+			continue
+		}
+		if m.report.isOtherBuild(n.build) {
+			return idleMigrationTimeout
+		}
+		hasCandidate, hasUntriedCandidate = true, hasUntriedCandidate || !slices.Contains(m.report.Avoided, running.name)
+	}
+	if running.isLastAttempt = running.isLastAttempt || hasCandidate && !hasUntriedCandidate; running.isLastAttempt || !hasCandidate {
+		return lastMigrationTimeout
+	}
+	return uniformMigrationTimeout
 }
 
 // isOtherBuild is false for a sender of another CPU architecture, whose executable also differs within one release.

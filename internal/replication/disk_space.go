@@ -74,6 +74,22 @@ func (l *leadership) checkFollowerSpace(neededBytes int64) error {
 	return base.Errorf(base.CodeDiskFull, "no majority of the replicas has the space to store and apply the commit: free space on node %s", fullNode)
 }
 
+// HasSpaceOnlyOnFollowers reports whether this node leads instance and has no space for a commit that is not large, while a majority
+// of the voters has, and one of them can run the instance.
+func (n *Node) HasSpaceOnlyOnFollowers(instance string) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	g, neededBytes := n.groupsByInstance[instance], int64(2*leaderReserveSlices*n.limits.SliceBytes) // The log and the database each grow.
+	if g == nil || g.leadership == nil || n.getFreeBytes() >= neededBytes {
+		return false
+	}
+	l := g.leadership
+	return l.hasFollowerThatCanRun() && l.Configuration.hasQuorum(func(node string) bool {
+		f := l.findFollower(node)
+		return f != nil && l.isResponding(f) && f.report.FreeBytes >= uint64(neededBytes)
+	})
+}
+
 // emptyRefusedParts lets a follower without space continue past a change that can never be completed. See trackCommittedEntry.
 func (l *leadership) emptyRefusedParts(entries []*raftpb.Entry) {
 	for index, entry := range entries {

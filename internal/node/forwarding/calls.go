@@ -243,7 +243,9 @@ func (f *Forwarder) executeRequest(ctx context.Context, message *request) *respo
 		f.awaitResult(ctx, running, message.call.Method, &answer.call)
 	}
 	isDamaged := base.GetCode(err) == base.CodeCorrupt && kernel.IsStoppedBy(ctx, running, err)
-	if cause := running.Err(); isDamaged || cause != nil && errors.Is(err, cause) {
+	// The repetitions keep failing here, which makes this node hand the instance over.
+	awaitsMove := base.GetCode(err) == base.CodeDiskFull && f.host.CanLeaveFullDisk(message.instance)
+	if cause := running.Err(); isDamaged || awaitsMove || cause != nil && errors.Is(err, cause) {
 		err = errRerouted
 	}
 	answer.err = err

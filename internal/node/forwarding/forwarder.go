@@ -43,6 +43,8 @@ type Host interface {
 	FindQueries(instance string) (Kernel, *QueryRegistry)
 	// ParksWaits reports whether node is known to have a later release than b445def9.
 	ParksWaits(node string) bool
+	// CanLeaveFullDisk reports whether the node's disk is full, and instance could continue on a majority of other nodes.
+	CanLeaveFullDisk(instance string) bool
 	DrawRandom() uint64
 	// Err returns why the node has stopped, or nil.
 	Err() error

@@ -37,6 +37,40 @@ func TestLeaderGivesUpInstanceWhoseMigrationHangs(t *testing.T) {
 	}
 }
 
+// Only a setting of the preferred node enables the migration.
+func TestHungMigrationOfOneExecutableLosesInstanceAfterAMinute(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		_, err := f.restartWithMigration(f.machines[0].Build, time.Minute, func(ctx context.Context, _ *callkernel.Tx) error {
+			return f.SleepContext(ctx, time.Hour)
+		})
+		return err
+	})
+}
+
+func TestMigrationThatWaitsOnEveryNodeFinishesOnTheLastOne(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		preferred, runCount := f.findPreferredMachine(), 0
+		for _, m := range f.machines {
+			m.beforeSetup = func(ctx context.Context, kernel *callkernel.Kernel) error {
+				runCount++
+				err := kernel.Migrate(ctx, func(ctx context.Context, _ *callkernel.Tx) error { return f.SleepContext(ctx, 5*time.Minute) })
+				for _, other := range f.machines {
+					if err == nil {
+						other.beforeSetup = nil
+					}
+				}
+				return err
+			}
+		}
+		preferred.Kill()
+		err := f.callInstance(soleInstance, 7*time.Minute+10*time.Second)
+		if err == nil && runCount != 3 {
+			return fmt.Errorf("the migration has run %d times, expected once on each node", runCount)
+		}
+		return err
+	})
+}
+
 func TestMigrationThatRunsSQLIsNotInterruptedBesideAnotherBuild(t *testing.T) {
 	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
 		hasFinished := false
