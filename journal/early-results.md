@@ -51,6 +51,23 @@ A wait that another node forwards returns early even if a handler there made it.
 
 The existing workloads covered none of it, since all their methods have `OnResult`. `findOwner` used a status read, so a cancel at a restarted node waited for the callee; a scripted test found that.
 
+## What it gains by itself
+
+734d2aa7 with `EarlyResultDelay` at 0 and at 50 ms, alternating on a dedicated 32-core AMD EPYC virtual machine, in windows of 3 s. Every run had 0 violations. Times are in ms.
+
+| | Off | On | On, until the final commit |
+|---|---|---|---|
+| `latency`, p50 | 2.56; 2.24; 2.46 | 1.81; 1.79; 1.33 | 2.66; 2.62; 1.94 |
+| `capacity` at 336 calls/s per core, p50 | 14.5; 12.4; 11.4 | 4.2; 5.4; 4.5 | 10.9; 13.3; 11.9 |
+| Its p99 | 36; 49; 28 | 13; 23; 15 | 55; 56; 55 |
+| Its CPU per call, µs | 2,424; 2,425; 2,432 | 2,118; 2,250; 2,156 | |
+| At 2,016, p99 | 133; 139; 137 | 45; 79; 79 | 60; 101; 102 |
+| At 4,032, p99 | 1,114; 1,360; 258 | 95; 270; 934 | 122; 336; 1,032 |
+| `dense` on 8 cores, thousand calls/s | 48; 57; 58 | 59; 59; 63 | |
+| Its p99 | 84; 61; 70 | 72; 70; 60 | 96; 92; 81 |
+
+At the lowest rate the gain exceeds one commit of three, probably because fewer commits also shorten the interval between them.
+
 ## Costs
 
 - After an unplanned takeover, the calls that were unanswered in the last second cannot be read while their callee is unreachable. Each such `View` holds one of the 64 snapshots, and each forwarded
