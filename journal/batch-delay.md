@@ -137,3 +137,5 @@ whatever the delay saves is spent on more of them, and appears as a lower latenc
 
 **Not reading calls during the delay** should have saved the wake-up for each frame. I tried it with a high `SO_RCVLOWAT` for the time of the delay. The writer then has to
 yield until the readers have run, which on a saturated core costs a turn in its queue. In two pairs on a busy machine, the p50 rose from 47 ms to 65 and 74, at the same CPU.
+
+The delay was later replaced by [an interval between commits](commit-pacing.md).

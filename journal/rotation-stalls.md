@@ -77,3 +77,21 @@ Half of the floor's capacity would need about 0.4 ms per commit.
 By two simultaneous profiles, 14 µs were added: the protocol 2.8 (records are no longer recycled), page checksums and file I/O about 2, JSON and the envelope 1.7, the engine 1.4,
 Go's scheduler 1.3, its collector 1.3, the benchmark 0.9, the node and its connections 0.7, and a rest in smaller parts. Within SQLite, `pcache1TruncateUnsafe` takes 1.4, which the
 earlier page cache of our own avoided. The checkpoint, 2.4 µs, also ran beside the writer then.
+
+## Writeback in slices
+
+With commits 17 ms apart, `capacity` had a mean commit of 6.3 ms on the disk against 3.0 on tmpfs. The early writeback was most of the disk's requests: about 3,400 a second of 9 KB,
+beside 2,300 writes of the log. Pages of short-lived records are scattered, and were written every 0.8 s although GC freed them after 2.
+
+A file now tracks its written pages. `Sync` passes them to the disk in slices of 64 and waits for each, so a write of the log queues behind 256 KiB at most.
+Only 8 MiB of distinct pages start that earlier. A call that waits consumes the error of a lost write, so the file keeps it for the next `Sync`.
+
+| Four cores of a benchmark machine, two or three runs of three rounds each | Before | After |
+|---|---|---|
+| Requests of the writeback a second, at 3,000 and at 2,500 calls a second per core, on a shared machine | 3,430 | 1,630 |
+| 2,000 calls a second per core: mean commit and p99, ms | 7.5, 96 | 4.6, 64 |
+| 2,500 | 10.8, 122 | 5.3, 74 |
+| 3,000 | 8.7, 113 | 7.4, 93 |
+| `dense` on 8 cores: thousand calls a second, p99 in ms | 64, 62; 60, 65 | 56, 73; 53, 74; 67, 63 |
+
+The host was contended in some runs, so only the first rows are beyond the noise. The remaining requests are free pages that the application's tables have not yet taken over.

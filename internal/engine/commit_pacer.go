@@ -8,9 +8,12 @@ import (
 const (
 	// minCommitInterval is the shortest interval that is worth the wake-up at its end.
 	minCommitInterval = time.Millisecond
-	// The interval is the geometric mean of the commits' queueing time and intervalScale: 9 ms for 1 ms, and 18 ms for 4. It is at least
-	// minIntervalGain times that time, which takes over where a host is overloaded.
-	intervalScale   = 80 * time.Millisecond
+	// The interval is the geometric mean of the commits' queueing time and intervalScale: 13 ms for 1 ms, and 18 ms for 2.
+	intervalScale = 160 * time.Millisecond
+	// It shrinks in proportion to the inputs and jobs of a batch beyond smallBatchSize, since more calls wait for it. That makes
+	// it inversely proportional to the square root of the instance's load, which minimizes the host's mean wait.
+	smallBatchSize = 20
+	// It is at least minIntervalGain times the queueing time, which takes over where a host is overloaded.
 	minIntervalGain = 3
 	// minQueueingTime is the shortest one that counts.
 	minQueueingTime = 200 * time.Microsecond
@@ -39,7 +42,8 @@ const (
 // the fastest one: the first alone may be work of a lower priority, and the second alone the disk's variance. There is none either if
 // holding a batch gains no inputs, as when clients wait for each commit before they submit the next.
 type commitPacer struct {
-	maxInterval       time.Duration
+	// maxHold bounds the time from the end of a commit to nextBatchAt.
+	maxHold           time.Duration
 	getCPUUtilization func(now time.Duration) float64
 
 	fastestCommit time.Duration
@@ -79,7 +83,7 @@ func (p *commitPacer) recordCommit(commit commitTiming) {
 	p.unheldCount++
 	isProbeDue := p.unheldCount >= probeCommitCount && commit.end >= p.nextProbeAt
 	if p.interval >= minCommitInterval && (p.hitRate >= minHitRate || isProbeDue) {
-		p.nextBatchAt = commit.batchStart + p.interval
+		p.nextBatchAt = min(commit.batchStart+p.interval, commit.end+p.maxHold)
 	}
 }
 
@@ -90,15 +94,15 @@ func (p *commitPacer) computeTarget(now time.Duration) time.Duration {
 		return 0
 	}
 	share := (p.getCPUUtilization(now) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
-	interval := max(math.Sqrt(float64(queueingTime)*float64(intervalScale)), float64(minIntervalGain*queueingTime))
-	return min(time.Duration(min(max(share, 0), 1)*interval), p.maxInterval)
+	interval := math.Sqrt(float64(queueingTime)*float64(intervalScale)) * smallBatchSize / max(p.meanBatchSize, smallBatchSize)
+	return time.Duration(min(max(share, 0), 1) * max(interval, float64(minIntervalGain*queueingTime)))
 }
 
 // recordHold takes the inputs that have waited until nextBatchAt. Only one in the second half of the hold is a hit: clients that the
 // previous commit released all arrive early. A short hold proves nothing.
 func (p *commitPacer) recordHold(held arrivals) {
 	start := max(held.first, p.committedAt)
-	if p.nextBatchAt-start < p.interval/3 {
+	if p.nextBatchAt-start < min(p.interval, p.maxHold)/3 {
 		return
 	}
 	p.unheldCount, p.nextProbeAt = 0, p.nextBatchAt+minProbeGap

@@ -9,7 +9,7 @@ import (
 
 const (
 	fastCommit       = 300 * time.Microsecond
-	contendedCommit  = 2*fastCommit + 4*time.Millisecond
+	contendedCommit  = 2*fastCommit + 2*time.Millisecond
 	convergenceCount = 500
 )
 
@@ -31,7 +31,7 @@ func runCommits(p *commitPacer, count int, duration time.Duration, spanFraction 
 }
 
 func newUncontendedPacer(utilization float64) *commitPacer {
-	p := &commitPacer{maxInterval: 120 * time.Millisecond, getCPUUtilization: func(time.Duration) float64 { return utilization }}
+	p := &commitPacer{maxHold: 120 * time.Millisecond, getCPUUtilization: func(time.Duration) float64 { return utilization }}
 	runCommits(p, convergenceCount, fastCommit, 1)
 	return p
 }
@@ -53,14 +53,28 @@ func TestIntervalFollowsUtilizationAndQueueingTime(t *testing.T) {
 		{0.75, contendedCommit, 9},
 		{0.9, contendedCommit, 18},
 		{1, contendedCommit, 18},
-		{1, 2*fastCommit + time.Millisecond, 9},
+		{1, 2*fastCommit + time.Millisecond, 12.5},
 		{1, 2*fastCommit + 20*time.Millisecond, 60},
-		{1, time.Second, 120},
 	} {
 		p := newUncontendedPacer(testCase.utilization)
 		runCommits(p, convergenceCount, testCase.commit, 1)
 		assert.InDelta(t, testCase.expectedMilliseconds, p.interval.Seconds()*1000, 0.5, "%+v", testCase)
 	}
+}
+
+func TestIntervalShrinksForLargerBatches(t *testing.T) {
+	for batchSize, expectedMilliseconds := range map[float64]float64{1: 18, smallBatchSize: 18, 2 * smallBatchSize: 9, 1000: 6} {
+		p := newUncontendedPacer(1)
+		runCommits(p, convergenceCount, contendedCommit, 1)
+		p.meanBatchSize = batchSize
+		assert.InDelta(t, expectedMilliseconds, p.computeTarget(p.committedAt).Seconds()*1000, 0.5, "batchSize %v", batchSize)
+	}
+}
+
+func TestHoldIsBoundedOnOverloadedHost(t *testing.T) {
+	p := newUncontendedPacer(1)
+	assert.Equal(t, 100, runCommits(p, convergenceCount, time.Second, 1))
+	assert.Equal(t, p.maxHold, p.nextBatchAt-p.committedAt)
 }
 
 func TestSlowCommitDoesNotPostponeNextBatch(t *testing.T) {
