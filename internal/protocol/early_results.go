@@ -143,17 +143,18 @@ func (m *Machine) ApplyDeferredOutcomes() {
 // applyOutcome does what HandleFrame would have done. The session may have closed since.
 func (m *Machine) applyOutcome(outcome *deferredOutcome) {
 	s := outcome.session
-	if c := m.findBoundCall(s.channel, outcome.status.Sequence); c != nil {
-		m.events[eventResultDeferred]++
-		if c.delivery.sentAt != 0 { // The deferral is no part of the round trip.
-			c.delivery.sentAt += m.now.Monotonic - outcome.receivedAt
-		}
+	c, deferral := m.findBoundCall(s.channel, outcome.status.Sequence), m.now.Monotonic-outcome.receivedAt
+	if c != nil && c.delivery.sentAt != 0 { // The deferral is no part of the round trip, or of the call's duration.
+		c.delivery.sentAt += deferral
 	}
 	if wasSilent := s.timeouts.NoteFrame(); wasSilent {
 		m.requestBinding()
 	}
 	m.recordPosition(s.channel, outcome.position)
-	m.receiveStatus(s, &outcome.status)
+	if m.receiveStatus(s, &outcome.status); c != nil && c.State.IsFinal() {
+		m.events[eventResultDeferred]++
+		c.FinishedAt = min(max(m.now.Wall.Add(-deferral), c.CreatedAt), m.now.Wall)
+	}
 }
 
 // acceptOutcomes removes the outcomes that the transaction, which has committed, has applied.

@@ -131,6 +131,18 @@ func TestFinalCommitJoinsNextCallOrFollowsWithinDelay(t *testing.T) {
 	})
 }
 
+func TestCallFinishesWhenItsOutcomeArrives(t *testing.T) {
+	runEarlyScript(t, func(s earlyScript) {
+		id, returnedAt := s.callAndWait(1), s.getTrueTime()
+		s.Sleep(time.Second)
+		require.NoError(t, s.runOnLeader(func(ctx context.Context, _ *callkernel.Node, k *callkernel.Kernel) error {
+			status, err := k.GetStatus(ctx, id)
+			assert.WithinRange(t, status.FinishedAt, status.CreatedAt.Add(time.Nanosecond), returnedAt)
+			return err
+		}))
+	})
+}
+
 func TestOnlyReadsOfInheritedCallWaitForCallee(t *testing.T) {
 	runEarlyScript(t, func(s earlyScript) {
 		id := s.callAndWait(1)
