@@ -41,3 +41,16 @@ func TestSaturatedBatchesFollowOnlyFixedDurationOfCommit(t *testing.T) {
 	runSaturated(fastCommit)
 	require.Equal(t, limits.BatchDuration, tested.getDuration(&limits))
 }
+
+func TestCommitsOfScatteredRowsDoNotLengthenBatches(t *testing.T) {
+	limits := base.NewDefaultLimits()
+	var tested batchLimits
+	for range 2 * shortBatchPeriod {
+		work := tested.getDuration(&limits)
+		localDuration, commitBytes := 2*work, int64(work/(10*time.Microsecond))*4096
+		pageDuration := estimatePageDuration(localDuration, commitBytes)
+		tested.recordCommit(fastCommit+localDuration-pageDuration, work+pageDuration)
+		require.Equal(t, limits.BatchDuration, tested.getDuration(&limits))
+	}
+	require.Zero(t, estimatePageDuration(time.Second, fixedCommitBytes))
+}

@@ -22,7 +22,7 @@ const (
 	classHandshake
 	// classNetwork holds the other frames and connection events.
 	classNetwork
-	// classResult holds the deferredResults.
+	// classResult holds the resultTurns.
 	classResult
 	// classAttempt holds the operations of long handlers and abort hooks.
 	classAttempt
@@ -166,18 +166,34 @@ func (q *inputQueue) getMaxNumber() uint64 {
 	return q.hellos.Front()
 }
 
-// getOldestTime returns when the oldest frame, connection event or operation of an attempt was queued, or 0 if there is none. Those
-// are the inputs that admitting fewer calls reduces.
-func (q *inputQueue) getOldestTime() (oldest time.Duration) {
+// getFrameDelay returns the age of the oldest frame or connection event. It is 0 only if there is none.
+func (q *inputQueue) getFrameDelay(now time.Duration) (delay time.Duration) {
 	for _, class := range [...]inputClass{classHandshake, classNetwork} {
 		if events := &q.classes[class]; events.length > 0 {
-			oldest = base.PickEarliest(oldest, getReceiveTime(events.getOldest().input))
+			delay = max(delay, now-getReceiveTime(events.getOldest().input), 1)
 		}
 	}
+	return delay
+}
+
+// getAttemptDelay returns the age of the oldest operation of an attempt, or 0 if there is none.
+func (q *inputQueue) getAttemptDelay(now time.Duration) time.Duration {
 	if operations := &q.classes[classAttempt]; operations.length > 0 {
-		oldest = base.PickEarliest(oldest, operations.getOldest().queuedAt)
+		return max(now-operations.getOldest().queuedAt, 1)
 	}
-	return oldest
+	return 0
+}
+
+// GetAttemptDelay implements protocol.Host.
+func (h machineHost) GetAttemptDelay(method base.MethodName) time.Duration {
+	operations := &h.queue.classes[classAttempt]
+	if operations.length == 0 {
+		return 0
+	}
+	if oldest, found := operations.findOldest(GetMethodSource(method)); found {
+		return max(h.batchStart-oldest.queuedAt, 1)
+	}
+	return 0
 }
 
 func (q *inputQueue) popAll() (inputs []input) {
@@ -194,7 +210,7 @@ func getInputClass(in input) inputClass {
 		return classNetwork
 	case *operation:
 		return in.class
-	case *deferredResult:
+	case *resultTurn:
 		return classResult
 	case attemptNotice:
 		return classInternal

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,4 +91,44 @@ func TestBurstOfOneSourceDelaysNoOtherSource(t *testing.T) {
 		queue.chargeDuration(time.Millisecond)
 	}
 	require.Equal(t, map[Source]int{burstSource: 10, otherSource: 10}, counts)
+}
+
+func TestHandshakePassesFramesOfOtherConnectionsOnly(t *testing.T) {
+	var queue inputQueue
+	conn, hello := &loopbackConn{}, wire.Frame{Messages: []wire.Message{&wire.Hello{}}}
+	for range 100 {
+		queue.push(&frameInput{})
+	}
+	inputs := []input{
+		&connectionEvent{conn: conn, isOpening: true}, &frameInput{conn: conn, frame: hello},
+		&frameInput{conn: conn}, &frameInput{conn: conn, frame: hello}, &connectionEvent{conn: conn},
+	}
+	for _, in := range inputs {
+		queue.push(in)
+	}
+	order := queue.popAll()
+	var indexes []int
+	for _, in := range inputs {
+		indexes = append(indexes, slices.Index(order, in))
+	}
+	require.Equal(t, []int{0, 2, 102, 103, 104}, indexes)
+	require.Empty(t, queue.newConnections)
+}
+
+func TestInputClassesShareTime(t *testing.T) {
+	var queue inputQueue
+	for range 1000 {
+		queue.push(&frameInput{})
+		queue.push(&operation{class: classAttempt})
+		queue.push(&operation{class: classClient})
+	}
+	durations := map[inputClass]time.Duration{classNetwork: time.Millisecond, classAttempt: 20 * time.Millisecond, classClient: time.Millisecond}
+	totals := map[inputClass]time.Duration{}
+	for totals[classClient] < 200*time.Millisecond {
+		class := getInputClass(queue.pop())
+		totals[class] += durations[class]
+		queue.chargeDuration(durations[class])
+	}
+	require.InEpsilon(t, totals[classClient], totals[classAttempt], 0.15)
+	require.InEpsilon(t, networkWeight*totals[classClient], totals[classNetwork], 0.15)
 }

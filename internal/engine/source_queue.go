@@ -26,8 +26,8 @@ func GetMethodSource(method base.MethodName) Source {
 }
 
 func getInputSource(in input) Source {
-	if result, isResult := in.(*deferredResult); isResult {
-		return result.source
+	if turn, isResult := in.(*resultTurn); isResult {
+		return turn.source
 	}
 	return in.(*operation).source
 }
@@ -77,6 +77,22 @@ func (q *sourceQueue) getOldest() queuedInput {
 	return oldest
 }
 
+// findOldest returns the oldest input that one of source would wait for.
+func (q *sourceQueue) findOldest(source Source) (oldest queuedInput, found bool) {
+	if index := q.findSubqueue(source); index >= 0 {
+		return q.subqueues[index].inputs.Front(), true
+	}
+	if q.arrivals.Len() > 0 {
+		return q.arrivals.Front(), true
+	}
+	return oldest, false
+}
+
+// findSubqueue returns an index, or -1.
+func (q *sourceQueue) findSubqueue(source Source) int {
+	return slices.IndexFunc(q.subqueues, func(s *subqueue) bool { return s.source == source })
+}
+
 // popOldest requires a queue without subqueues.
 func (q *sourceQueue) popOldest() queuedInput {
 	q.length, q.uncharged = q.length-1, nil
@@ -107,7 +123,7 @@ func (q *sourceQueue) distributeArrivals() {
 	for q.arrivals.Len() > 0 {
 		in := q.arrivals.PopFront()
 		source := getInputSource(in.input)
-		index := slices.IndexFunc(q.subqueues, func(s *subqueue) bool { return s.source == source })
+		index := q.findSubqueue(source)
 		if index < 0 {
 			index, q.subqueues = len(q.subqueues), append(q.subqueues, &subqueue{source: source})
 		}

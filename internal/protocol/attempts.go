@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
@@ -66,7 +67,9 @@ type Attempt struct {
 	started, parked, ended bool
 
 	timeoutTimer timer
-	markerTimer  timer
+	// timeoutAt is when the attempt timeout passes.
+	timeoutAt   time.Duration
+	markerTimer timer
 }
 
 func (m *Machine) beginAttempt(r *run, kind FunctionKind) {
@@ -241,15 +244,22 @@ func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
 	}
 	if job.Timeout > 0 {
 		m.armTimer(&a.timeoutTimer, job.Timeout, a)
+		a.timeoutAt = a.timeoutTimer.at
 	}
 }
+
+// timeoutRecheckInterval is the resolution of an attempt timeout while operations of the method's attempts are queued.
+const timeoutRecheckInterval = 50 * time.Millisecond
 
 func (a *Attempt) handleTimer(m *Machine, fired *timer) {
 	switch r := a.run; {
 	case r.current != a: // The attempt is already fenced.
 	case fired == &a.markerTimer:
 		m.expireMarker(r)
-	case !r.parked:
+	case r.parked:
+	case m.now.Monotonic-m.host.GetAttemptDelay(r.Method) < a.timeoutAt: // Its outcome may be in the writer's queue.
+		m.armTimer(&a.timeoutTimer, timeoutRecheckInterval, a)
+	default:
 		m.timeOutAttempt(a)
 	}
 }

@@ -24,15 +24,35 @@ func (*Machine) RecordResultJob(job Job, duration time.Duration) {
 	job.task.method.resultHookEstimate.Record(duration)
 }
 
-// EstimateResultHook returns the method and the expected duration of the result hook that status would cause on conn. The duration
-// is 0 if it would cause none.
-func (m *Machine) EstimateResultHook(conn base.Conn, status *wire.Status) (base.MethodName, time.Duration) {
-	if s := m.sessions[conn]; m.scheduler.hasResultHooks && s != nil && s.channel != nil && status.State.IsFinal() && !status.Rejected {
-		if c := m.findBoundCall(s.channel, status.Sequence); c != nil && c.task.method.has(ResultHook) && isExpectedStatus(s.channel, c, status) {
-			return c.Method, c.task.method.resultHookEstimate.GetDuration()
-		}
+// StatusCost describes the work that a status would cause.
+type StatusCost struct {
+	Method base.MethodName
+	// HookDuration is what the result hook is expected to take, or 0 without one.
+	HookDuration time.Duration
+	// IsLongCall says that it is the result of a call that holds neither credit nor an entry of the cancel window, which bound the other results.
+	IsLongCall bool
+	// IsEvicted says that the call may be on disk, so that the other fields are unknown.
+	IsEvicted bool
+}
+
+// EstimateStatus reads no storage.
+func (m *Machine) EstimateStatus(conn base.Conn, status *wire.Status) (cost StatusCost) {
+	s := m.sessions[conn]
+	if s == nil || s.channel == nil {
+		return cost
 	}
-	return base.MethodName{}, 0
+	c := s.channel.calls[status.Sequence]
+	if c == nil && s.channel.evicted.Get().Calls > 0 && status.Sequence <= s.channel.LastSequence {
+		return StatusCost{IsEvicted: true}
+	}
+	if c == nil || !status.State.IsFinal() || status.Rejected || !isExpectedStatus(s.channel, c, status) {
+		return cost
+	}
+	if c.task.method.has(ResultHook) {
+		cost.HookDuration = c.task.method.resultHookEstimate.GetDuration()
+	}
+	cost.Method, cost.IsLongCall = c.Method, c.State == base.StateRunning && !c.IsCancelRequested()
+	return cost
 }
 
 func newHookEstimate() scheduler.Estimate {

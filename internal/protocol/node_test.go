@@ -113,6 +113,8 @@ func (n *testNode) StartAttempt(attempt *Attempt, job Job) {
 
 func (*testNode) EndAttempt(*Attempt, error) {}
 
+func (*testNode) GetAttemptDelay(base.MethodName) time.Duration { return 0 }
+
 // testConn hands messages about calls to the test, and delivers all others at once.
 type testConn struct {
 	node       *testNode

@@ -35,8 +35,6 @@ type taskScheduler struct {
 	// stableTimer resets Meta.UncleanExits, and quietTimer Meta.InQuietPeriod.
 	stableTimer, quietTimer     timer
 	parkedAttempts, parkedBytes int
-	// hasResultHooks says that some method other than a timer has one.
-	hasResultHooks bool
 	// slotHolders includes fenced attempts that have not returned, whose runs may have left memory.
 	slotHolders map[*Attempt]bool
 	// nextEvictedDueAt is at most the earliest due time of an evicted record, and 0 only if there is none.

@@ -148,7 +148,7 @@ func (f *Forwarder) findOwner(ctx context.Context, id base.CallID) (string, erro
 	}
 	// The first search of a burst answers those that wait for the window.
 	byteCount := max(len(f.options.GetDirectory().ListServiceNames(f.options.Service)), 1) * requestBytes
-	flow, err := f.acquireWindow(ctx, windowKey{kind: kindRead}, flowKey{epoch: id.Epoch}, byteCount)
+	flow, err := f.acquireWindow(ctx, windowKey{kind: kindRead}, flowKey{epoch: id.Epoch}, 0, byteCount)
 	if err != nil {
 		return "", err
 	}

@@ -51,7 +51,7 @@ func (f *Forwarder) sendRequest(ctx context.Context, message *request) (*respons
 		}
 		var answer *response
 		if message.kind == kindSubmit {
-			answer = f.sendSubmission(ctx, *message, target.Node, startTime)
+			answer = f.sendSubmission(ctx, message, target.Node, startTime)
 		} else {
 			answer = f.executeInWindow(ctx, message, target.Node)
 		}
@@ -121,8 +121,9 @@ func (f *Forwarder) waitForOtherLeader(ctx context.Context, instance string, pre
 	return err == nil
 }
 
-// sendSubmission adds what target cannot know to a copy of message: when the application made the request.
-func (f *Forwarder) sendSubmission(ctx context.Context, message request, target string, startTime time.Duration) *response {
+// sendSubmission adds what target cannot know to a copy of original: when the application made the request.
+func (f *Forwarder) sendSubmission(ctx context.Context, original *request, target string, startTime time.Duration) *response {
+	message := *original
 	if target == f.options.Node {
 		message.startTime = processTime{f.options.ProcessID, startTime}
 	} else if message.call.HasTimeout() {

@@ -1,11 +1,11 @@
 package forwarding
 
 import (
-	"container/list"
 	"context"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/burstqueue"
 )
 
 const (
@@ -16,8 +16,10 @@ const (
 	taskBytes    = 8 << 10
 	// payloadFactor is about what the leader needs per byte of a payload: the frame, its copies until the commit, and their garbage.
 	payloadFactor = 4
-	// maxOpenCancels bounds a window of cancels. They form one flow, so a later cancel waits for those in the leader's queue.
-	maxOpenCancels = 512
+	// A flow has minOpenCancels for each cancelDuration that its fastest cancel has taken. The cancels of a few nodes then commit no
+	// faster than their callee answers, so that their calls do not pile up in memory.
+	minOpenCancels = 96
+	cancelDuration = 10 * time.Millisecond
 	// waitTimeSlice is how long a wait stays in a full window. The handler that would end it can depend on a wait that is not admitted.
 	waitTimeSlice = 4 * time.Second
 )
@@ -47,35 +49,39 @@ type requestFlow struct {
 	key       flowKey
 	window    requestWindow
 	usedBytes int
-	// waiters holds each *windowWaiter that is not admitted. It is served from both ends, so that a request that follows a burst does
-	// not wait for it.
-	waiters          list.List
-	admitsNewestNext bool
+	// minDuration is that of the fastest cancel, or 0 before the first and in other flows.
+	minDuration  time.Duration
+	isForCancels bool
+	waiters      burstqueue.Queue[windowWaiter]
 }
 
 type windowWaiter struct {
-	byteCount  int
-	signal     base.Signal
-	isAdmitted bool
+	byteCount int
+	signal    base.Signal
 }
+
+func (f *requestFlow) hasWaiters() bool { return f.waiters.Len() > 0 }
 
 func (f *requestFlow) hasCapacity() bool {
-	return f.usedBytes == 0 || f.usedBytes < maxForwardedBytes/len(f.window)
+	limit := maxForwardedBytes / len(f.window)
+	if f.isForCancels {
+		limit = min(limit, requestBytes*minOpenCancels*max(int(f.minDuration/cancelDuration), 1))
+	}
+	return f.usedBytes == 0 || f.usedBytes < limit
 }
 
-// acquireWindow waits until a flow admits byteCount. Unless it returns the error of ctx, releaseWindow must follow.
-func (f *Forwarder) acquireWindow(ctx context.Context, window windowKey, key flowKey, byteCount int) (*requestFlow, error) {
+// acquireWindow waits until a flow admits byteCount for call, which may be 0. Unless it returns the error of ctx, releaseWindow must follow.
+func (f *Forwarder) acquireWindow(ctx context.Context, window windowKey, key flowKey, call base.RecordID, byteCount int) (*requestFlow, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	flow := f.getFlow(window, key)
-	if flow.waiters.Len() == 0 && flow.hasCapacity() {
+	if !flow.hasWaiters() && flow.hasCapacity() {
 		flow.usedBytes += byteCount
 		return flow, nil
 	}
-	waiter := &windowWaiter{byteCount: byteCount, signal: f.scheduler.NewSignal()}
-	element := flow.waiters.PushBack(waiter)
-	if err := f.waitUnlocked(ctx, waiter.signal); !waiter.isAdmitted {
-		flow.waiters.Remove(element)
+	waiter := flow.waiters.Push(uint64(call), windowWaiter{byteCount, f.scheduler.NewSignal()})
+	if err := f.waitUnlocked(ctx, waiter.Value.signal); waiter.IsQueued() {
+		flow.waiters.Remove(waiter)
 		return nil, err
 	} else if err != nil {
 		flow.release(byteCount)
@@ -90,7 +96,7 @@ func (f *Forwarder) getFlow(window windowKey, key flowKey) *requestFlow {
 	}
 	flows := f.windows[window]
 	if flows[key] == nil {
-		flows[key] = &requestFlow{key: key, window: flows}
+		flows[key] = &requestFlow{key: key, window: flows, isForCancels: window.kind == kindCancel}
 	}
 	return flows[key]
 }
@@ -101,14 +107,16 @@ func (f *Forwarder) releaseWindow(flow *requestFlow, byteCount int) {
 	flow.release(byteCount)
 }
 
+func (f *Forwarder) recordDuration(flow *requestFlow, startTime time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	flow.minDuration = base.PickEarliest(flow.minDuration, max(f.getTime()-startTime, 1))
+}
+
 func (f *requestFlow) release(byteCount int) {
-	for f.usedBytes -= byteCount; f.waiters.Len() > 0 && f.hasCapacity(); f.admitsNewestNext = !f.admitsNewestNext {
-		next := f.waiters.Front()
-		if f.admitsNewestNext {
-			next = f.waiters.Back()
-		}
-		waiter, _ := f.waiters.Remove(next).(*windowWaiter)
-		f.usedBytes, waiter.isAdmitted = f.usedBytes+waiter.byteCount, true
+	for f.usedBytes -= byteCount; f.hasWaiters() && f.hasCapacity(); {
+		waiter := f.waiters.Pop()
+		f.usedBytes += waiter.byteCount
 		waiter.signal.Notify()
 	}
 	if f.usedBytes == 0 {
@@ -124,9 +132,7 @@ func (f *Forwarder) getWindowBytes(message *request, target string) int {
 	switch isLocal := target == f.options.Node; {
 	case message.isForFormerOwner, isLocal && message.kind == kindRead, message.isWait() && f.host.ParksWaits(target):
 		return 0
-	case message.kind == kindCancel:
-		return maxForwardedBytes / maxOpenCancels
-	case isLocal || message.isWait():
+	case isLocal && message.kind != kindCancel, message.isWait():
 		return taskBytes
 	default:
 		return requestBytes + payloadFactor*len(message.call.Payload)
@@ -138,13 +144,15 @@ func (f *Forwarder) executeInWindow(ctx context.Context, message *request, targe
 	var preemptingFlow *requestFlow
 	if byteCount := f.getWindowBytes(message, target); byteCount > 0 {
 		key := windowKey{message.instance, message.kind, message.isWait(), message.kind == kindSubmit && message.isRepeated}
-		flow, err := f.acquireWindow(ctx, key, flowKey{method: message.call.Method}, byteCount)
+		flow, err := f.acquireWindow(ctx, key, flowKey{method: message.call.Method}, message.callID.Counter, byteCount)
 		if err != nil {
 			return newFailure(err)
 		}
 		defer f.releaseWindow(flow, byteCount)
 		if key.isWait {
 			preemptingFlow = flow
+		} else if flow.isForCancels {
+			defer f.recordDuration(flow, f.getTime())
 		}
 	}
 	if target == f.options.Node {

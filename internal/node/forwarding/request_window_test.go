@@ -76,3 +76,50 @@ func TestFullSubmissionWindowDelaysNoOtherRequestKind(t *testing.T) {
 		}
 	}
 }
+
+// receiveRequest skips the probes and the abandonments.
+func receiveRequest(t *testing.T, conn *congestedConn) request {
+	for {
+		message, err := decodeRequest(<-conn.frames)
+		require.NoError(t, err)
+		if message.kind != kindProbe && message.kind != kindAbandon {
+			return message
+		}
+	}
+}
+
+func TestFullWindowOfOneMethodDelaysNoOtherMethod(t *testing.T) {
+	f, conn := newConnectedForwarder()
+	for _, name := range []string{"slow", "fast"} {
+		call := protocol.CallRequest{Method: base.MethodName{Service: "trucks", Name: name}, Payload: make([]byte, maxForwardedBytes/payloadFactor)}
+		go f.executeInWindow(t.Context(), &request{kind: kindSubmit, call: call}, "leader")
+		require.Equal(t, name, receiveRequest(t, conn).call.Method.Name)
+	}
+}
+
+func TestWaitingCancelsAreSentInOrderOfTheirCalls(t *testing.T) {
+	f, conn := newConnectedForwarder()
+	f.getFlow(windowKey{kind: kindCancel}, flowKey{}).minDuration = cancelDuration // The window keeps its size.
+	startCancel := func(ctx context.Context, counter base.RecordID) {
+		go f.executeInWindow(ctx, &request{kind: kindCancel, callID: base.CallID{Epoch: 1, Counter: counter}}, "leader")
+	}
+	var endRequests []context.CancelFunc
+	for range minOpenCancels {
+		ctx, cancel := context.WithCancel(t.Context())
+		endRequests = append(endRequests, cancel)
+		startCancel(ctx, 1)
+		receiveRequest(t, conn)
+	}
+	for _, counter := range []base.RecordID{30, 50, 10, 40, 20} {
+		startCancel(t.Context(), counter)
+	}
+	require.Eventually(t, func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return f.getFlow(windowKey{kind: kindCancel}, flowKey{}).waiters.Len() == 5
+	}, time.Minute, time.Millisecond)
+	for index, expected := range []base.RecordID{10, 50, 20, 40, 30} {
+		endRequests[index]()
+		require.Equal(t, expected, receiveRequest(t, conn).callID.Counter)
+	}
+}

@@ -101,7 +101,7 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 	for timeout, resendTime := minResendTimeout, time.Duration(0); ; {
 		f.mutex.Lock()
 		answer, now := pending.answer, f.getTime()
-		isPreempted := flow != nil && now >= sliceEnd && flow.waiters.Len() > 0
+		isPreempted := flow != nil && now >= sliceEnd && flow.hasWaiters()
 		if answer == nil && (isPreempted || f.isClosed || t.hasLeft(message.instance, target)) {
 			answer = newFailure(errRerouted)
 		}

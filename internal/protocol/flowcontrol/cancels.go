@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gulmarfreight/callkernel/internal/deque"
+	"github.com/gulmarfreight/callkernel/internal/burstqueue"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -21,55 +21,53 @@ func (l Limits) GetCancelLimit(minRoundTrip time.Duration) int {
 }
 
 // CancelWindow bounds the unanswered cancels of one method on one connection, so that other messages do not wait behind a mass of
-// them. The waiting cancels are served from both ends, so a single later one does not either. The zero value is empty.
+// them. Neither does a later cancel. The zero value is empty.
 //
 // Invariant: a cancel waits only while another is in flight, whose Remove admits the next.
 type CancelWindow struct {
-	// isInFlight has an entry for each cancel, which is false while it waits.
-	isInFlight    map[wire.Sequence]bool
-	inFlightCount int
-	// waiting can hold cancels that were removed since.
-	waiting deque.Deque[wire.Sequence]
+	// cancels has an entry for each cancel, which is nil while it is in flight.
+	cancels map[wire.Sequence]*burstqueue.Item[wire.Sequence]
+	waiting burstqueue.Queue[wire.Sequence]
 }
 
 // Admit reports whether the cancel of the call sequence may be sent. If not, a later Remove admits it.
 func (w *CancelWindow) Admit(sequence wire.Sequence, limit int) bool {
-	if isInFlight, isKnown := w.isInFlight[sequence]; isKnown {
-		return isInFlight
+	if item, isKnown := w.cancels[sequence]; isKnown {
+		return item == nil
 	}
-	if w.isInFlight == nil {
-		w.isInFlight = map[wire.Sequence]bool{}
+	if w.cancels == nil {
+		w.cancels = map[wire.Sequence]*burstqueue.Item[wire.Sequence]{}
 	}
-	if w.isInFlight[sequence] = w.inFlightCount < limit; !w.isInFlight[sequence] {
-		w.waiting.PushBack(sequence)
+	if w.countInFlight() >= limit {
+		w.cancels[sequence] = w.waiting.Push(uint64(sequence), sequence)
 		return false
 	}
-	w.inFlightCount++
+	w.cancels[sequence] = nil
 	return true
 }
 
+func (w *CancelWindow) countInFlight() int { return len(w.cancels) - w.waiting.Len() }
+
 // Remove ends a cancel that Admit has seen, and passes those that it admits instead to notify.
 func (w *CancelWindow) Remove(sequence wire.Sequence, limit int, notify func(wire.Sequence)) {
-	if w.isInFlight[sequence] {
-		w.inFlightCount--
+	if item := w.cancels[sequence]; item != nil {
+		w.waiting.Remove(item)
 	}
-	delete(w.isInFlight, sequence)
-	for w.inFlightCount < limit && w.waiting.Len() > 0 {
-		next := w.waiting.PopAlternating()
-		if isInFlight, isKnown := w.isInFlight[next]; isKnown && !isInFlight {
-			w.isInFlight[next], w.inFlightCount = true, w.inFlightCount+1
-			notify(next)
-		}
+	delete(w.cancels, sequence)
+	for w.countInFlight() < limit && w.waiting.Len() > 0 {
+		next := w.waiting.Pop()
+		w.cancels[next] = nil
+		notify(next)
 	}
-	if len(w.isInFlight) == 0 {
+	if len(w.cancels) == 0 {
 		*w = CancelWindow{} // A map keeps the memory of its largest size.
 	}
 }
 
 // CheckInvariants takes the number of calls whose cancel Admit has seen and Remove has not.
 func (w *CancelWindow) CheckInvariants(cancelCount int) error {
-	if len(w.isInFlight) != cancelCount || cancelCount > 0 && w.inFlightCount == 0 {
-		return fmt.Errorf("%d cancels are open, but their window has %d, of which %d are in flight", cancelCount, len(w.isInFlight), w.inFlightCount)
+	if len(w.cancels) != cancelCount || cancelCount > 0 && w.countInFlight() == 0 {
+		return fmt.Errorf("%d cancels are open, but their window has %d, of which %d are in flight", cancelCount, len(w.cancels), w.countInFlight())
 	}
 	return nil
 }

@@ -249,7 +249,7 @@ func TestCancelWindowAdmitsFromBothEnds(t *testing.T) {
 		require.NoError(t, window.CheckInvariants(6-index))
 		window.Remove(admitted[index], 2, func(sequence wire.Sequence) { admitted = append(admitted, sequence) })
 	}
-	require.Equal(t, []wire.Sequence{1, 2, 3, 7, 6, 5}, admitted)
+	require.Equal(t, []wire.Sequence{1, 2, 3, 7, 5, 6}, admitted)
 	require.Zero(t, window)
 }
 

@@ -2,7 +2,9 @@ package scheduler
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -137,4 +139,45 @@ func TestInvariantsHoldUnderRandomOperations(t *testing.T) {
 	}
 	heldSlots[methods[0]]++
 	require.ErrorContains(t, s.CheckInvariants(heldSlots, 0), "slots")
+}
+
+// runTasks runs count tasks, each of which takes the duration that durations has for its name.
+func (s *testScheduler) runTasks(count int, durations map[string]time.Duration) (names string) {
+	for range count {
+		task, _ := s.Next()
+		s.Remove(&task.entry)
+		s.ChargeTask(durations[task.name])
+		names += task.name
+	}
+	return names
+}
+
+func TestMethodsGetEqualTime(t *testing.T) {
+	var s testScheduler
+	s.enqueueTasks(&Method[*testTask]{}, Transaction, wire.LaneFresh, strings.Repeat("s", 100))
+	s.enqueueTasks(&Method[*testTask]{}, Transaction, wire.LaneFresh, strings.Repeat("f", 1000))
+	names := s.runTasks(1010, map[string]time.Duration{"s": 20 * time.Millisecond, "f": 200 * time.Microsecond})
+	require.InDelta(t, 10, strings.Count(names, "s"), 1)
+}
+
+func TestIdleMethodEarnsNoTime(t *testing.T) {
+	var s testScheduler
+	durations := map[string]time.Duration{"a": time.Millisecond, "b": time.Millisecond}
+	s.enqueueTasks(&Method[*testTask]{}, Transaction, wire.LaneFresh, strings.Repeat("a", 200))
+	s.runTasks(100, durations)
+	s.enqueueTasks(&Method[*testTask]{}, Transaction, wire.LaneFresh, strings.Repeat("b", 100))
+	require.InDelta(t, 10, strings.Count(s.runTasks(20, durations), "a"), 1)
+}
+
+func TestShortTaskPassesRoundOfLongOnes(t *testing.T) {
+	var s testScheduler
+	const methodCount = 50
+	durations := map[string]time.Duration{"s": 20 * time.Millisecond, "f": time.Millisecond}
+	for range methodCount {
+		s.enqueueTasks(&Method[*testTask]{}, Transaction, wire.LaneFresh, "sssss")
+	}
+	s.runTasks(2*methodCount+1, durations)
+	require.Equal(t, durations["s"], s.EstimateNextTask())
+	s.enqueueTasks(&Method[*testTask]{}, Transaction, wire.LaneFresh, "fffff")
+	require.Equal(t, "fffffs", s.runTasks(6, durations))
 }

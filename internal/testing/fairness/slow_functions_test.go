@@ -66,6 +66,19 @@ func TestSlowShortHandlersDelayNoOtherMethod(t *testing.T) {
 	}
 }
 
+func TestSlowCommitFunctionsDelayNoOtherMethod(t *testing.T) {
+	runWorkload(t, workload{
+		setUp: func(p *platform, k *callkernel.Kernel) {
+			if isCallee(k) {
+				slow.Handle(k, func(_ context.Context, _ *callkernel.Run, value int) (commitFunc, error) {
+					return func(ctx context.Context, tx *callkernel.Tx) (int, error) { return p.echoSlowly(ctx, tx, value) }, nil
+				}, callkernel.WithAttemptTimeout(time.Second), callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1}))
+			}
+		},
+		run: func(p *platform) { p.probeDuringCalls(slow) },
+	})
+}
+
 func TestSlowResultHooksDelayNoOtherMethod(t *testing.T) {
 	hookCounts := map[int]int{}
 	runWorkload(t, workload{

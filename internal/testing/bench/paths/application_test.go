@@ -30,6 +30,8 @@ var (
 	echoBytes   = callkernel.NewMethod[[]byte, []byte]("callee", "bytes", optionalKey, callkernel.WithCodec(callkernel.BytesCodec{}))
 	echoJSON    = callkernel.NewMethod[string, string]("callee", "json", optionalKey)
 	leaf        = callkernel.NewMethod[int, int]("caller", "leaf")
+	sleepUntil  = callkernel.NewMethod[time.Time, int]("callee", "sleep_until", optionalKey)
+	awaitChild  = callkernel.NewMethod[time.Time, int]("caller", "await_child")
 	readRow     = callkernel.NewQuery[int, int]("callee", "read")
 	reminder    = callkernel.NewTimer[int]("reminder")
 )
@@ -70,6 +72,10 @@ func (i *instance) setUp(ctx context.Context) error {
 	})
 	if i.Instance().Service == "caller" {
 		leaf.HandleTx(i.Kernel, insertRow)
+		awaitChild.Handle(i.Kernel, func(ctx context.Context, run *callkernel.Run, wakeTime time.Time) (commitFunc, error) {
+			value, err := sleepUntil.RunChild(ctx, run, "child", wakeTime)
+			return commitRow(value), err
+		})
 	} else {
 		i.registerHandlers()
 	}
@@ -98,6 +104,9 @@ func (i *instance) registerHandlers() {
 			i.finishedSleeps.Add(1)
 		}
 		return commitRow(0), err
+	})
+	sleepUntil.Handle(k, func(ctx context.Context, run *callkernel.Run, wakeTime time.Time) (commitFunc, error) {
+		return commitRow(0), run.Sleep(ctx, "sleep", time.Until(wakeTime))
 	})
 	runSteps.Handle(k, repeatStep(func(ctx context.Context, run *callkernel.Run, name string) error {
 		_, err := callkernel.Do(ctx, run, name, func(context.Context) (string, error) { return name, nil })

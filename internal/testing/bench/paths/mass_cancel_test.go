@@ -16,9 +16,8 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/histogram"
 )
 
-// startOpenLoop starts op every 2 ms, whether or not earlier ones have returned, so that a stall counts in full.
-func startOpenLoop(b *testing.B, op operation) (stop func() *histogram.Histogram) {
-	const interval = 2 * time.Millisecond
+// startOpenLoop starts op at each interval, whether or not earlier ones have returned, so that a stall counts in full.
+func startOpenLoop(b *testing.B, interval time.Duration, op operation) (stop func() *histogram.Histogram) {
 	var latencies histogram.Histogram
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -46,7 +45,7 @@ func startOpenLoop(b *testing.B, op operation) (stop func() *histogram.Histogram
 // BenchmarkMassCancel cancels 50,000 running calls at once, in concurrent transactions of several sizes, while other
 // calls and cancels continue on the same connection. Run it with -benchtime 1x.
 func BenchmarkMassCancel(b *testing.B) {
-	const callCount = 50_000
+	const callCount, interval = 50_000, 2 * time.Millisecond
 	for _, transactionSize := range []int{1, 100, callCount} {
 		b.Run(fmt.Sprint("per-transaction=", transactionSize), func(b *testing.B) {
 			caller, _ := startPair(b)
@@ -54,8 +53,8 @@ func BenchmarkMassCancel(b *testing.B) {
 				return sleep.Call(ctx, tx, time.Hour)
 			})
 			waitForState(b, caller, ids, callkernel.StateRunning)
-			stopCalls := startOpenLoop(b, func(ctx context.Context, index int) error { return callAndCheck(ctx, caller, short, index) })
-			stopCancels := startOpenLoop(b, caller.callAndCancel)
+			stopCalls := startOpenLoop(b, interval, func(ctx context.Context, index int) error { return callAndCheck(ctx, caller, short, index) })
+			stopCancels := startOpenLoop(b, interval, caller.callAndCancel)
 			startedAt := time.Now()
 			var group errgroup.Group
 			for chunk := range slices.Chunk(ids, transactionSize) {
