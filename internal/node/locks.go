@@ -32,6 +32,8 @@ type lockState struct {
 
 	isUnsaved, isSaving bool
 	nextSaveTime        time.Duration
+	// firstLockTime is when the running node got the first lock of its service, or 0.
+	firstLockTime time.Duration
 }
 
 // lockInput is what the latest acceptLocks has read.
@@ -196,6 +198,9 @@ func (n *Node) acceptLocks() {
 	}
 	isEqual := func(a, b membership.AcceptedLock) bool { return a.IsInUse == b.IsInUse && a.Lock.Equals(b.Lock) }
 	if !maps.EqualFunc(accepted, state.stored.Services, isEqual) {
+		if own := n.options.Self.Service; n.snapshot != nil && state.stored.Services[own].Lock == nil && accepted[own].Lock != nil {
+			state.firstLockTime = n.getTime()
+		}
 		state.stored.Services, state.isUnsaved = accepted, true
 		state.stored.AwaitsFirstLock = state.stored.AwaitsFirstLock && accepted[n.options.Self.Service].Lock == nil
 	}

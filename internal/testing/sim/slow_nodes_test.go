@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,21 +72,6 @@ func TestInstanceThatSaturatesItsNodeStays(t *testing.T) {
 		preferred.InstanceCores = 1
 		defer newSlowLinkFault(200 * time.Millisecond).inject(preferred)()
 		return errors.Join(f.checkServiceFor(30*time.Second, 2*time.Second, 0), checkProblem(preferred, "their own work saturates its cores"))
-	})
-}
-
-// The preferred node runs, but its Setup fails. Whichever follower gets the instance keeps it.
-func TestLeaderDoesNotHandOverToSecondChoice(t *testing.T) {
-	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
-		preferred := f.findPreferredMachine()
-		preferred.beforeSetup = func(context.Context, *callkernel.Kernel) error { return errors.New("planned") }
-		defer func() { preferred.beforeSetup = nil }()
-		preferred.Kill()
-		f.callAllInstancesFor(70 * time.Second) // Its backoff has reached 30 s.
-		second := f.findRunningMachine()
-		second.Kill()
-		f.callAllInstancesFor(time.Second)
-		return f.checkServiceFor(10*time.Second, time.Second, 0)
 	})
 }
 

@@ -29,3 +29,14 @@ func TestFailedTransferIsRepeatedEverLessOften(t *testing.T) {
 		}
 	})
 }
+
+func TestHealthyLeaderDoesNotHandOverToSecondChoice(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		s.hosts[1].kill()
+		s.instance.placement.Nodes = []string{"b", "c", "a"}
+		s.publishPlacements()
+		s.Sleep(10 * time.Second)
+		assert.True(t, s.readStatus(s.hosts[0]).IsLeader)
+	})
+}
