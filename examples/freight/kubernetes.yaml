@@ -54,6 +54,8 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: GOMAXPROCS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
+          resources: {requests: {cpu: 100m}}
           startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}
@@ -101,6 +103,8 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: GOMAXPROCS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
+          resources: {requests: {cpu: 100m}}
           startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}
@@ -148,6 +152,8 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: GOMAXPROCS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
+          resources: {requests: {cpu: 100m}}
           startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}
@@ -195,6 +201,8 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: GOMAXPROCS, valueFrom: {resourceFieldRef: {resource: requests.cpu}}}
+          resources: {requests: {cpu: 100m}}
           startupProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}, periodSeconds: 2, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /healthz, port: 7100, scheme: HTTPS}}
           readinessProbe: {httpGet: {path: /readyz, port: 7100, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 3}

@@ -1,0 +1,67 @@
+# The cost of a call on shared cores
+
+## The profile
+
+`capacity` on four cores at 3,000 calls a second each, with early results and commits 17 ms apart, took 300 µs per call where `dense` takes 85. The code is the same. But a process
+runs for about 170 µs per wake-up, on whichever core is free, with cold caches. A call had 0.115 commits, 1.2 sends, 5.2 context switches, 27 system calls and 13 KB of allocations.
+
+| Share of the CPU | % |
+|---|---|
+| Go's scheduler and monitor thread | 22 |
+| The batch: the application's SQL 4, JSON 3, protocol and engine 6 | 13 |
+| The kernel's records, SQLite's commit, the diff and the WAL | 10 |
+| Raft and replication | 7 |
+| The log's writes | 8 |
+| Sending; receiving | 8; 6 |
+| The application's goroutines, their stack growth, and the load generator | 12 |
+| Followers' applies and writeback | 4 |
+
+About half of the context switches follow the load generator's timer, which no library can change: the runtime wakes a second thread for each expiry, and its monitor thread too.
+
+## Kept
+
+| Change | Its share before |
+|---|---|
+| The canonical JSON decoder proves the kinds of its values, instead of a second pass with a map | 0.5% of `capacity`, 0.9% of `dense` |
+| A result that was returned early is not copied into the cache of finished calls | 0.3%, and 500 bytes |
+| With more than 8 waiters, a process's signals use channels for a second. The runtime woke a thread for each eventfd | Without any eventfd: 378 against 383 µs, and a mean commit of 2.7 against 3.4 ms |
+| `Update` checks its stack once instead of twice | 0.2% |
+| A held input sets the alarm, and the writer's alarms start no goroutine | One hand-off per commit; not measured alone |
+
+The first four together, in three simultaneous pairs of `dense --instances 2` on tmpfs: 70, 85 and 79 µs became 68, 81 and 80.
+
+## Reading calls only when the process is awake anyway
+
+Frames of calls and statuses cause a third of the wake-ups. I moved their sockets from the runtime's poller to an epoll instance that was polled at each `Update`, at the start of each batch, and by a timer.
+**I had expected 12%.** At 1,500 calls a second per core and commits 30 ms apart, as the median of three rounds:
+
+| Sockets are polled | CPU µs per call | With `GOMAXPROCS=1` | p99, ms |
+|---|---|---|---|
+| By the runtime | 467 | 417 | 63 |
+| At each `Update` and batch | 482 | 381 | 72 |
+| At each batch | 450 | 343 | 91 |
+
+With several processors, each reader that the poll resumes wakes a thread, which costs what the saved wake-up did. At 2,500 calls a second and 16 ms, the p99 was 59 to 63 ms against 70, within the noise. Rejected.
+
+## Not built
+
+- **Smaller frames on the path of `Wait`.** A new goroutine of the benchmark needs 4.5 KB, of which 1.7 are the benchmark's own, and so grows its stack once: 2.4%. A service's goroutines are deeper anyway.
+- **Coalescing the library's timers.** They already share one timerfd. Setting it is 0.3% of `capacity`, and the periodic ticks 1.8%. The timer slack below bounds the gain at 2%.
+- **A second JSON encoder** for plain types would save at most 1%.
+
+## Host settings
+
+3,000 calls a second per core on tmpfs, medians of five rounds on a shared machine. Huge pages were requested for the heap with `madvise`, in a run of their own.
+
+| Setting | CPU µs per call | Commits per call | p99, ms |
+|---|---|---|---|
+| Default | 321 | 0.113 | 59 |
+| `GOMAXPROCS=2` | 315 | 0.109 | 63 |
+| `GOMAXPROCS=1` | 299 | 0.119 | 52 |
+| + each process pinned to a core | 293 | 0.132 | 52 |
+| A timer slack of 1 ms | 314 | 0.112 | 58 |
+| Huge pages | 311 | 0.122 | 52 |
+| `GOMAXPROCS=1`, the slack and huge pages | 289 | 0.161 | 42 |
+| The same at 4,500 calls a second | 205 | 0.084 | 58 |
+
+That is far less than the factor of two that an earlier prototype had shown with its idle cores kept spinning. The manifests set `GOMAXPROCS`, the only one that a pod can.
