@@ -79,8 +79,8 @@ func (m *Method[Req, Resp]) fillCall(call *protocol.CallRequest, request Req, op
 //
 // Wait can return once the callee has committed the outcome, before this instance has. Every later read of the call shows it.
 //
-// In a long handler, prefer [Method.RunChild]. If you use Wait there, derive ctx from the handler's: the
-// kernel otherwise cannot see that the run waits, and a drain or an ordering key can block both for ever.
+// In a long handler, prefer [Method.RunChild]. If you use Wait there, derive ctx from the handler's. On another goroutine
+// than the handler's, the kernel otherwise cannot see that the run waits, and a drain or an ordering key can block both for ever.
 func (m *Method[Req, Resp]) Wait(ctx context.Context, k *Kernel, id CallID) (Resp, error) {
 	return m.waitForResponse(ctx, k.engine.WaitForOutcome, id)
 }

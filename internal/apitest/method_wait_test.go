@@ -2,9 +2,11 @@ package apitest_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
@@ -70,6 +72,34 @@ func TestOrderingCycleThroughWaitFailsWithDeadlock(t *testing.T) {
 			requireDone(t, booking, refund, later, 2)
 			require.Equal(t, []int{2}, listEffects(t, payments, "refund"))
 		})
+	}
+}
+
+func TestOrderingCycleThroughWaitWithUnrelatedContextFailsWithDeadlock(t *testing.T) {
+	ctx, _, payments := newPair(t)
+	ordered := callkernel.WithOrderingKey("a")
+	startNode(payments, handleRefund, handleLong(charge, func(_ context.Context, _ *callkernel.Run, request int) error {
+		_, err := refund.Wait(context.Background(), payments.Kernel, kerneltest.Call(payments, refund, request, ordered))
+		return callkernel.Permanent(err)
+	}))
+	_, err := charge.Wait(ctx, payments.Kernel, kerneltest.Call(payments, charge, 1, ordered))
+	require.ErrorIs(t, err, callkernel.ErrDeadlock)
+	require.Empty(t, listEffects(t, payments, "refund"))
+}
+
+func TestWaitWithUnrelatedContextKeepsItsSlot(t *testing.T) {
+	ctx, booking, payments := newPair(t)
+	var workingCount atomic.Int32
+	startNode(payments, handleRefund)
+	startNode(booking, handleLong(book, func(_ context.Context, _ *callkernel.Run, request int) error {
+		defer workingCount.Add(-1)
+		assert.EqualValues(t, 1, workingCount.Add(1))
+		_, err := refund.CallAndWait(context.Background(), booking.Kernel, request)
+		return err
+	}, callkernel.WithConcurrencyLimit(1)))
+	for _, id := range []callkernel.CallID{kerneltest.Call(booking, book, 1), kerneltest.Call(booking, book, 2), kerneltest.Call(booking, book, 3)} {
+		_, err := book.Wait(ctx, booking.Kernel, id)
+		require.NoError(t, err)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -27,7 +28,8 @@ func removeArguments(stack string) string { return argumentsPattern.ReplaceAllSt
 // getGoroutineID returns the number by which stack traces name the calling goroutine.
 func getGoroutineID() (id uint64) {
 	var header [64]byte
-	_, _ = fmt.Sscanf(string(header[:runtime.Stack(header[:], false)]), "goroutine %d", &id) // No goroutine has the id 0.
+	digits, _, _ := strings.Cut(strings.TrimPrefix(string(header[:runtime.Stack(header[:], false)]), "goroutine "), " ")
+	id, _ = strconv.ParseUint(digits, 10, 64) // No goroutine has the id 0.
 	return id
 }
 

@@ -58,8 +58,8 @@ type Attempt struct {
 	waits       []*CallWait
 	// resumingWait has ended, and its goroutine waits for a concurrency slot.
 	resumingWait *CallWait
-	// releasingWaitCount is the number of waits without MayKeepSlot.
-	releasingWaitCount int
+	// slotWaitCount is the number of waits without IgnoresSlot, and releasingWaitCount of those among them without MayKeepSlot.
+	slotWaitCount, releasingWaitCount int
 	// keepsSlot says that the attempt holds a slot although it has waits.
 	keepsSlot bool
 

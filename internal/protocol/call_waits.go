@@ -23,7 +23,9 @@ type CallWait struct {
 	IsOptional bool
 	// MayKeepSlot lets the attempt keep its slot instead; see canKeepSlot.
 	MayKeepSlot bool
-	// Resume is called once after EndWait, when the attempt may continue. It must not modify the machine.
+	// IgnoresSlot makes the wait only an edge of that graph.
+	IgnoresSlot bool
+	// Resume is called once after EndWait, unless IgnoresSlot is set, when the attempt may continue. It must not modify the machine.
 	Resume func()
 
 	startedAt time.Duration
@@ -35,12 +37,19 @@ type CallWait struct {
 func (m *Machine) BeginWait(wait *CallWait) {
 	wait.index = len(wait.Attempt.waits)
 	wait.Attempt.waits = append(wait.Attempt.waits, wait)
-	if !wait.MayKeepSlot {
-		wait.Attempt.releasingWaitCount++
-	}
+	wait.countInAttempt(1)
 	wait.startedAt = m.now.Monotonic
 	m.scheduleOrderingTrace(wait.Attempt.run.ID, wait.Call.Counter)
 	m.touch(wait.Attempt.run)
+}
+
+func (w *CallWait) countInAttempt(difference int) {
+	if w.IgnoresSlot {
+		return
+	}
+	if w.Attempt.slotWaitCount += difference; !w.MayKeepSlot {
+		w.Attempt.releasingWaitCount += difference
+	}
 }
 
 // EndWait removes wait, in constant time however many the attempt has.
@@ -49,8 +58,8 @@ func (m *Machine) EndWait(wait *CallWait) {
 	last := a.waits[len(a.waits)-1]
 	a.waits[wait.index], last.index = last, wait.index
 	a.waits = slices.Delete(a.waits, len(a.waits)-1, len(a.waits))
-	if !wait.MayKeepSlot {
-		a.releasingWaitCount--
+	if wait.countInAttempt(-1); wait.IgnoresSlot {
+		return
 	}
 	a.resumeWait()
 	if a != a.run.current || !slices.Contains(a.run.attempts, a) {
@@ -73,7 +82,7 @@ func (m *Machine) reconcileWaits(a *Attempt) {
 	a.setKeepsSlot(m.canKeepSlot(a))
 	switch r := a.run; {
 	case a != r.current || r.parked || a.keepsSlot:
-	case len(a.waits) > 0:
+	case a.slotWaitCount > 0:
 		m.setSlot(a, false)
 	case a.resumingWait == nil:
 	case m.scheduler.slotHolders[a] || r.task.method.tasks.HasFreeSlot():
@@ -88,7 +97,7 @@ func (m *Machine) reconcileWaits(a *Attempt) {
 // taken all others. At most half of the slots are kept, since the awaited calls may need one, also in the backlog lane.
 func (m *Machine) canKeepSlot(a *Attempt) bool {
 	target := a.run.task.method
-	return len(a.waits) > 0 && a.releasingWaitCount == 0 && m.scheduler.slotHolders[a] &&
+	return a.slotWaitCount > 0 && a.releasingWaitCount == 0 && m.scheduler.slotHolders[a] &&
 		(a.keepsSlot || target.keptSlotCount < target.tasks.SlotLimit/2)
 }
 

@@ -214,7 +214,7 @@ func (m *Machine) checkScheduler() error {
 		heldSlots[&t.method.tasks] += 0
 	}
 	for a := range m.scheduler.slotHolders {
-		if !slices.Contains(a.run.attempts, a) || a.parked || len(a.waits) > 0 && !a.keepsSlot && a == a.run.current {
+		if !slices.Contains(a.run.attempts, a) || a.parked || a.slotWaitCount > 0 && !a.keepsSlot && a == a.run.current {
 			return fmt.Errorf("an attempt of call %s holds a slot, although it has returned or waits", a.run.CallID)
 		}
 		heldSlots[&a.run.task.method.tasks]++

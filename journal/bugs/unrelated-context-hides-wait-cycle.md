@@ -1,9 +1,10 @@
-# A wait with an unrelated context hides a cycle (open)
+# A wait with an unrelated context hid a cycle
 
 - **Found by:** reading the godoc of `Method.Wait` (D27, docs H11).
-- **Symptom:** Two calls stay open without an error when a handler passes `context.Background()` to a wait for a call that is behind its own
+- **Symptom:** Two calls stayed open without an error when a handler passed `context.Background()` to a wait for a call that was behind its own
   ordering key.
-- **Cause:** Only the context tells which attempt waits.
-- **Fix:** Open, and not attempted. The stack shows that some handler waits, but not which. That needs goroutine-local state, which Go does not
-  offer, and would still miss a wait on another goroutine. Refusing such waits would break programs in which they cause no cycle.
-- **Test:** `testdata/bugs/remaining/unrelated-context-hides-wait-cycle`, which is expected to fail.
+- **Cause:** Only the context told which attempt waits.
+- **Fix:** Each attempt registers the id of its goroutine, which the runtime prints in a stack trace. A wait on that goroutine is an edge of the wait-for graph with any context.
+  It still keeps its concurrency slot: a release could have stopped programs that hold a lock across it.
+- **Limit:** A wait on another goroutine with an unrelated context looks the same as that of a client for which no handler waits. `docs/guarantees.md` has it.
+- **Test:** `TestOrderingCycleThroughWaitWithUnrelatedContextFailsWithDeadlock` and `testdata/bugs/remaining/unrelated-context-hides-wait-cycle`.

@@ -13,7 +13,7 @@ func (f *Forwarder) WaitInAttempt(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
 	waitForCall := func() error { return f.WaitForCall(ctx, id, payloads, condition, read) }
-	if !engine.IsInAttempt(ctx) || engine.CheckOutsideTransaction(ctx) != nil {
+	if !engine.IsWaitOfAttempt(ctx) || engine.CheckOutsideTransaction(ctx) != nil {
 		return waitForCall()
 	}
 	owner, err := f.findOwner(ctx, id)
