@@ -62,6 +62,9 @@ func runArchiveScenario(s *simulation) error {
 		return err
 	}
 	a := newArchivedFleet(f)
+	if random.IntN(4) > 0 { // A log is trimmed only after a rotation.
+		s.limits.Replication.RotationBytes, s.limits.Replication.RotationInterval = 16<<10, time.Second
+	}
 	run := f.runSingleFaults
 	if a.boundsLag = random.IntN(4) == 0; !a.boundsLag {
 		a.drawArchiveLimits()
@@ -125,7 +128,6 @@ func (a *archivedFleet) drawArchiveLimits() {
 	}
 	limits.CheckpointPages = world.DrawLogUniform(random, 4, 1000)
 	if random.IntN(2) == 0 {
-		limits.Replication.RotationBytes, limits.Replication.RotationInterval = 16<<10, time.Second
 		limits.Replication.RetainedBytes = world.DrawLogUniform(random, 64<<10, 256<<10)
 	}
 }

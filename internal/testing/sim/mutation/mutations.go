@@ -10,7 +10,7 @@ import (
 // or GC.
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
-	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations, earlyResultMutations,
+	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations, earlyResultMutations, archiveMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -44,6 +44,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(rolloutMutations, m) {
 		return "rollouts"
+	}
+	if slices.Contains(archiveMutations, m) {
+		return "archive"
 	}
 	if slices.Contains(lockMutations, m) {
 		return "locks"
