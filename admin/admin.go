@@ -30,6 +30,12 @@ import (
 
 const minTokenBytes = 16
 
+// The names of the operators that have no certificate, in Options.DataOperators and in the log.
+const (
+	TokenOperator     = "(token)"
+	AnonymousOperator = "(anonymous)"
+)
+
 // Options configures the handlers and servers. The zero value admits only operator certificates.
 type Options struct {
 	// Token, if not empty, also admits requests with the header "Authorization: Bearer TOKEN". The
@@ -38,8 +44,8 @@ type Options struct {
 	// AllowAnonymous lets everyone who can connect read payloads and change state. Use it for local
 	// development, or behind the service's own authentication.
 	AllowAnonymous bool
-	// DataOperators, unless nil, lists the names of the only operator certificates that may run "callkernel sql", "backup" and
-	// "repair", which read and change the service's own tables. An empty list admits nobody. Default: every operator.
+	// DataOperators, unless nil, lists who may run "callkernel sql", "backup" and "repair", which read and change the service's own
+	// tables: names of operator certificates, [TokenOperator] and [AnonymousOperator]. Default: every operator certificate.
 	DataOperators []string
 	// AllowedHosts lists the host names under which a server without TLS answers anonymous requests
 	// and /metrics, besides IP addresses, "localhost" and the host of the instance's AdminAddress.

@@ -40,9 +40,9 @@ func (a *authorizer) identifyOperator(request *http.Request) (string, error) {
 	case certificateErr == nil && holder.Role == certs.RoleOperator:
 		return holder.Name, nil
 	case adminapi.HasToken(request, a.options.Token):
-		return "(token)", nil
+		return TokenOperator, nil
 	case a.options.AllowAnonymous:
-		return "(anonymous)", a.checkHost(request)
+		return AnonymousOperator, a.checkHost(request)
 	case certificateErr == nil:
 		return "", base.Errorf(base.CodePermissionDenied, "the client certificate names %s, which is not an operator", holder)
 	case request.TLS != nil && len(request.TLS.PeerCertificates) > 0:
@@ -56,7 +56,8 @@ func (a *authorizer) identifyOperator(request *http.Request) (string, error) {
 
 func (a *authorizer) identifyDataOperator(request *http.Request) (string, error) {
 	name, err := a.identifyOperator(request)
-	if err == nil && a.options.DataOperators != nil && !slices.Contains(a.options.DataOperators, name) {
+	isDefault := a.options.DataOperators == nil && name != TokenOperator && name != AnonymousOperator
+	if err == nil && !isDefault && !slices.Contains(a.options.DataOperators, name) {
 		return "", base.Errorf(base.CodePermissionDenied, "operator %s is not in admin.Options.DataOperators", name)
 	}
 	return name, err

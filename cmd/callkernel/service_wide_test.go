@@ -129,3 +129,15 @@ func TestDataCommandsWorkOnASingleCopyFromOpen(t *testing.T) {
 	d.payments.Start()
 	assert.Equal(t, "instance    id\npayments-1  7\n", d.runCLI(0, "sql", "-s", "payments", "SELECT * FROM cards").stdout)
 }
+
+func TestDataCommandsNeedACertificateByDefault(t *testing.T) {
+	t.Parallel()
+	d := startAccountNodes(t, 1, 1)
+	leader := d.nodes[d.findNode(d.waitForStatus(0, hasCopies(3))[0].Replica.Node)]
+	for expectedExitCode, operators := range map[int][]string{exitDenied: nil, 0: {admin.AnonymousOperator}} {
+		server, err := admin.StartNode(leader, admin.Options{ListenAddress: kerneltest.ReserveAddress(t), AllowAnonymous: true, DataOperators: operators})
+		require.NoError(t, err)
+		d.runCLI(expectedExitCode, "sql", "SELECT 1", "--address", server.Address(), "-i", "payments.0", "--cert", d.getPath("services/payments.crt"))
+		require.NoError(t, server.Close())
+	}
+}
