@@ -2,6 +2,7 @@ package fairness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -138,6 +139,52 @@ func TestSlowQueriesDelayNoOtherQuery(t *testing.T) {
 			p.probeDuringBurst(p.follower, func(ctx context.Context, node *callkernel.Node, index int) error {
 				_, _ = slowQuery.RunAt(ctx, node, "key", index) // It may time out.
 				return nil
+			})
+		},
+	})
+}
+
+func TestSlowTimerHooksDelayNoCall(t *testing.T) {
+	reminder, firedCount := callkernel.NewTimer[int]("reminder"), 0
+	runWorkload(t, workload{
+		setUp: func(p *platform, k *callkernel.Kernel) {
+			reminder.OnFire(k, func(context.Context, *callkernel.Tx, callkernel.TimerID, int) error {
+				p.Sleep(slowDuration)
+				firedCount++
+				return nil
+			})
+		},
+		run: func(p *platform) {
+			p.probeDuringBurst(p.findNode(p.caller, true), func(ctx context.Context, node *callkernel.Node, index int) error {
+				err := node.ListKernels()[0].Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+					_, err := reminder.Set(ctx, tx, time.Second, index)
+					return err
+				})
+				p.waitForClients(&firedCount, index+1)
+				return err
+			})
+		},
+	})
+}
+
+func TestSlowHooksOfExpiredCallsDelayNoOtherMethod(t *testing.T) {
+	runWorkload(t, workload{
+		setUp: func(p *platform, k *callkernel.Kernel) {
+			if !isCallee(k) {
+				slow.OnResult(k, func(context.Context, *callkernel.Tx, callkernel.Result[int, int]) error {
+					p.Sleep(slowDuration)
+					return nil
+				})
+			}
+		},
+		resultHooks: []callkernel.AnyMethod{slow},
+		run: func(p *platform) { // The callee has no handler, so the calls expire at their caller.
+			p.probeDuringBurst(p.follower, func(ctx context.Context, node *callkernel.Node, index int) error {
+				_, err := slow.SubmitAndWait(ctx, node, p.newKey(), index, callkernel.WithTimeout(1100*time.Millisecond))
+				if errors.Is(err, callkernel.ErrDeadlineExceeded) {
+					return nil
+				}
+				return fmt.Errorf("the call has not expired: %w", err)
 			})
 		},
 	})

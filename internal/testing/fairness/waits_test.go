@@ -14,6 +14,9 @@ import (
 const waitCount = 10_000
 
 func TestOpenWaitsDelayNoOtherWait(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 10,000 clients")
+	}
 	const callCount = 10
 	for name, waitForEnd := range map[string]func(context.Context, *callkernel.Node, callkernel.CallID, int) error{
 		"WaitAt": func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, expected int) error {
@@ -52,16 +55,17 @@ func TestOpenWaitsDelayNoOtherWait(t *testing.T) {
 }
 
 func TestMassCancelDelaysNoLaterCancel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 6,000 clients")
+	}
 	const callCount = 6000
 	runWorkload(t, workload{run: func(p *platform) {
 		ids := p.submitCalls(waitForSignal, callCount)
 		p.Sleep(10 * time.Second)
-		startTime := p.Now()
 		finishedCount := p.startClients(p.follower, callCount, func(ctx context.Context, node *callkernel.Node, index int) error {
 			return cancelAndWait(ctx, node, ids[index])
 		})
 		p.requireLatency(100*time.Millisecond, 100*time.Millisecond)
 		p.waitForClients(finishedCount, callCount)
-		p.t.Log(p.Now().Sub(startTime))
 	}})
 }
