@@ -13,6 +13,21 @@ import (
 // initialHookDuration is assumed for a result hook that has not run twice.
 const initialHookDuration = 500 * time.Microsecond
 
+// maxAdvanceHookDuration bounds the expected duration of the result hooks that one Advance causes by expiring calls.
+const maxAdvanceHookDuration = 10 * time.Millisecond
+
+// noteFinishedCall queues the result hook of c for NextResultJob.
+func (m *Machine) noteFinishedCall(c *call) {
+	if m.transaction.finishedCalls.push(c); c.task.method.has(ResultHook) {
+		m.scheduler.advanceHookDuration += c.task.method.resultHookEstimate.GetDuration()
+	}
+}
+
+// hasHookBudget reports whether Advance may finish a further call. The next Advance continues otherwise.
+func (m *Machine) hasHookBudget() bool {
+	return m.scheduler.advanceHookDuration < maxAdvanceHookDuration
+}
+
 // ChargeJob takes the duration of the latest job from NextJob, with the result hooks that it has caused.
 func (m *Machine) ChargeJob(duration time.Duration) { m.scheduler.ChargeTask(duration) }
 

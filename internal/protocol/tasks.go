@@ -35,6 +35,8 @@ type taskScheduler struct {
 	// stableTimer resets Meta.UncleanExits, and quietTimer Meta.InQuietPeriod.
 	stableTimer, quietTimer     timer
 	parkedAttempts, parkedBytes int
+	// advanceHookDuration is what the result hooks since the start of the latest Advance are expected to take.
+	advanceHookDuration time.Duration
 	// slotHolders includes fenced attempts that have not returned, whose runs may have left memory.
 	slotHolders map[*Attempt]bool
 	// nextEvictedDueAt is at most the earliest due time of an evicted record, and 0 only if there is none.

@@ -46,7 +46,7 @@ func (m *Machine) stopTimer(t *timer) {
 
 func (m *Machine) fireTimers(until time.Duration) {
 	for range m.limits.BatchSize {
-		if len(m.timers) == 0 || m.timers[0].at > until {
+		if len(m.timers) == 0 || m.timers[0].at > until || !m.hasHookBudget() {
 			return
 		}
 		fired := m.timers[0].timer
