@@ -114,9 +114,9 @@ func (l *bodyLimiter) waitForTextBudget(ctx context.Context, byteCount int64) bo
 	return l.textBudget.Acquire(ctx, byteCount) == nil
 }
 
-// reserveValue refuses a text that is too large as a value of goType, and otherwise waits until there is memory for that.
-func (b *requestBody) reserveValue(ctx context.Context, goType reflect.Type) error {
-	switch footprint := jsoncodec.Measure(b.text, goType); {
+// reserveValue refuses a text that is too large as a value, and otherwise waits until there is memory for that.
+func (b *requestBody) reserveValue(ctx context.Context, footprint jsoncodec.Footprint) error {
+	switch {
 	case footprint.EncodedBytes > b.limiter.maxBodyBytes:
 		return base.Errorf(base.CodePayloadTooLarge, "with the fields that it omits, the body exceeds %d bytes", b.limiter.maxBodyBytes)
 	case footprint.MemoryBytes > b.limiter.maxValueBytes:
@@ -134,7 +134,8 @@ func (b *requestBody) reserveValue(ctx context.Context, goType reflect.Type) err
 // decodeBody refuses what encoding/json would drop or change silently, such as a misspelled field.
 func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err error) {
 	body.text = jsoncodec.ApplyDeclaredChanges(bytes.TrimPrefix(body.text, []byte("\uFEFF")), reflect.TypeFor[T]())
-	if err := body.reserveValue(ctx, reflect.TypeFor[T]()); err != nil {
+	footprint, isBounded := jsoncodec.EstimateFootprint(body.text, reflect.TypeFor[T]())
+	if err := body.reserveValue(ctx, footprint); err != nil {
 		return value, err
 	}
 	switch {
@@ -142,6 +143,7 @@ func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err err
 		err = errors.New("it is empty")
 	case string(bytes.TrimSpace(body.text)) == "null" && reflect.TypeFor[T]().Kind() == reflect.Pointer:
 		err = errors.New("it is null")
+	case isBounded && jsoncodec.DecodePlainInput(body.text, &value):
 	case !utf8.Valid(body.text):
 		err = errors.New("it is not valid UTF-8")
 	case !json.Valid(body.text): // A Decoder would expand a valid first value, which reserveValue has not measured.

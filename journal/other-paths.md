@@ -77,3 +77,20 @@ A step costs about 35 µs, a child 130 µs and an idempotency key 20 µs, beside
 
 - `WatchStatus` sends one request per revision, about five of a booking's twelve. A stream would save about 5% of its frames.
 - A submission over HTTP with `wait` makes five requests and two read rounds, where `SubmitAndWait` makes one.
+
+## Third pass: large bodies over HTTP
+
+At 4b627be5 on four shared cores, the widest gap between two interfaces was a query of 1 MiB: 4.8 ms in Go and 27.7 ms over HTTP. An echo of 64 KiB took 4.1 ms of CPU and one of 4 MiB 206 ms,
+which is 2 to 2.6 times the roofline of [large-payloads.md](large-payloads.md). A body was scanned six times, four of them by the state machine of `encoding/json`: to measure it, to validate it, and twice in the `Decoder`.
+
+The one-pass decoder of Go's payloads accepted only what `json.Marshal` writes, without escapes or floats. It now takes whitespace, any order of members, escapes and floats that are not rounded, and HTTP
+tries it first. Counting commas and brackets replaces the measuring scan where that bounds the value at twice the text. Anything else takes the old path, so every error message is unchanged.
+
+| `BenchmarkDecodeBody`, 1 MiB, ms; two alternating runs of the old code, one of the new | Before | After |
+|---|---|---|
+| Letters | 17.7; 18.1 | 1.0 |
+| Prose with escapes | 19.4; 17.1 | 6.4 |
+| Objects with reordered members | 42; 37 | 15.7 |
+| Floats | 82; 70 | 34 |
+
+My first version sped up only the letters, and not even those much: the request's type had one float field, which sent the whole type to `encoding/json`. Maps, `any`, arrays and embedded structs still do.

@@ -5,10 +5,11 @@ import (
 	"encoding"
 	"encoding/base64"
 	"encoding/json"
+	"math"
 	"reflect"
 	"regexp"
 	"strconv"
-	"unicode/utf8"
+	"strings"
 )
 
 // maxCanonicalDepth bounds the recursion of canonicalDecoder.
@@ -35,7 +36,7 @@ func isPlainType(p *plan) bool {
 		return true
 	case reflect.Pointer:
 		return p.goType.Name() == "" // A named pointer type hides the unmarshaler of its element.
-	case reflect.Bool, reflect.String, reflect.Slice,
+	case reflect.Bool, reflect.String, reflect.Slice, reflect.Float32, reflect.Float64,
 		reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64,
 		reflect.Uint, reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
 		return true
@@ -44,8 +45,8 @@ func isPlainType(p *plan) bool {
 	}
 }
 
-// decodeCanonical decodes the common case in one pass: a zero target of a plain type, and a document as json.Marshal writes
-// it for that type, without whitespace, escapes, or unknown or reordered members. After true, target has the value that
+// decodeCanonical decodes the common case in one pass: a zero target of a plain type, and a document whose members
+// are distinct and spelled exactly like its fields. After true, target has the value that
 // json.Unmarshal gives it. After false, target is unchanged, and encoding/json decides about document.
 // hasOwnKinds says that a kindChecker with marks accepts document.
 func decodeCanonical(document []byte, marks omittedSet, target reflect.Value, p *plan) (isDecoded, hasOwnKinds bool) {
@@ -53,7 +54,7 @@ func decodeCanonical(document []byte, marks omittedSet, target reflect.Value, p 
 		return false, false
 	}
 	decoder := canonicalDecoder{input: document, marks: marks}
-	if decoder.decodeValue(target, p, 0, 0) && len(decoder.input) == 0 {
+	if decoder.decodeValue(target, p, 0, 0) && decoder.consumeToken("") && len(decoder.input) == 0 {
 		return true, !decoder.mayHaveOtherKind
 	}
 	target.SetZero()
@@ -81,12 +82,20 @@ func (d *canonicalDecoder) consumePrefix(prefix string) bool {
 	return true
 }
 
+// consumeToken skips whitespace, and then token if that follows.
+func (d *canonicalDecoder) consumeToken(token string) bool {
+	for len(d.input) > 0 && d.input[0] <= ' ' && strings.IndexByte(" \n\r\t", d.input[0]) >= 0 {
+		d.input = d.input[1:]
+	}
+	return d.consumePrefix(token)
+}
+
 // decodeValue requires target to be zero.
 func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, path pathHash, depth int) bool {
 	if depth > maxCanonicalDepth {
 		return false
 	}
-	if d.consumePrefix("null") {
+	if d.consumeToken("null") {
 		d.noteOtherKind(!isNillable(target.Kind()))
 		return true
 	}
@@ -112,6 +121,8 @@ func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, path pathH
 	case reflect.Bool:
 		target.SetBool(d.consumePrefix("true"))
 		return target.Bool() || d.consumePrefix("false")
+	case reflect.Float32, reflect.Float64:
+		return d.decodeFloat(target)
 	default:
 		return d.decodeInteger(target)
 	}
@@ -120,65 +131,66 @@ func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, path pathH
 func (d *canonicalDecoder) decodeStruct(target reflect.Value, p *plan, path pathHash, depth int) bool {
 	if !d.consumePrefix("{") {
 		return false
+	} else if d.consumeToken("}") {
+		return true
 	}
-	opening := `"`
-	for index := range p.fields {
-		f, start := &p.fields[index], d.input
-		if !d.consumePrefix(opening) || !d.consumePrefix(f.name) || !d.consumePrefix(`":`) {
-			d.input = start
-			continue
-		}
-		if !d.decodeValue(target.Field(f.index[0]), f.plan, path.extend(f.nameHash), depth+1) {
+	isDecoded := make([]bool, len(p.fields))
+	for index, hasMember := -1, true; hasMember; hasMember = d.consumeToken(",") {
+		if index = d.readMemberName(p, index+1); index < 0 || isDecoded[index] {
 			return false
 		}
-		opening = `,"`
+		isDecoded[index] = true
+		if f := &p.fields[index]; !d.decodeValue(target.Field(f.index[0]), f.plan, path.extend(f.nameHash), depth+1) {
+			return false
+		}
 	}
-	return d.consumePrefix("}")
+	return d.consumeToken("}")
+}
+
+// readMemberName consumes a name and its colon, and returns the index of the field with exactly that name, or -1. It tries expectedIndex first.
+func (d *canonicalDecoder) readMemberName(p *plan, expectedIndex int) int {
+	if !d.consumeToken(`"`) {
+		return -1
+	}
+	start := d.input
+	for offset := range len(p.fields) {
+		index := (expectedIndex + offset) % len(p.fields)
+		if d.consumePrefix(p.fields[index].name) && d.consumePrefix(`"`) && d.consumeToken(":") {
+			return index
+		}
+		d.input = start
+	}
+	return -1
 }
 
 func (d *canonicalDecoder) decodeSlice(target reflect.Value, p *plan, path pathHash, depth int) bool {
-	if d.consumePrefix("[]") {
+	if !d.consumePrefix("[") {
+		return false
+	} else if d.consumeToken("]") {
 		target.Set(reflect.MakeSlice(p.goType, 0, 0))
 		return true
 	}
-	for index, separator := 0, "["; d.consumePrefix(separator); index, separator = index+1, "," {
+	for index, hasElement := 0, true; hasElement; index, hasElement = index+1, d.consumeToken(",") {
 		target.Grow(1)
 		target.SetLen(index + 1)
 		if !d.decodeValue(target.Index(index), p.element, path, depth+1) {
 			return false
 		}
 	}
-	return !target.IsNil() && d.consumePrefix("]")
-}
-
-// readQuotedText returns the bytes between the next two quotes. The caller must refuse backslashes and control characters.
-func (d *canonicalDecoder) readQuotedText() (text []byte, isQuoted bool) {
-	if d.consumePrefix(`"`) {
-		text, d.input, isQuoted = bytes.Cut(d.input, []byte(`"`))
-	}
-	return text, isQuoted
-}
-
-// readString returns the content of a string without escapes.
-func (d *canonicalDecoder) readString() (text []byte, isValid bool) {
-	text, isQuoted := d.readQuotedText()
-	for _, character := range text {
-		if character < ' ' || character == '\\' {
-			return nil, false
-		}
-	}
-	return text, isQuoted && utf8.Valid(text)
+	return d.consumeToken("]")
 }
 
 func (d *canonicalDecoder) decodeString(target reflect.Value) bool {
-	text, isValid := d.readString()
-	target.SetString(string(text))
-	return isValid
+	text, isValid := d.readRawString()
+	unescaped, hasValidEscapes := unescapeString(text)
+	target.SetString(unescaped)
+	return isValid && hasValidEscapes
 }
 
 // decodeText decodes a value whose type has UnmarshalText. For time.Time, that accepts the same text as UnmarshalJSON.
 func (d *canonicalDecoder) decodeText(target reflect.Value) bool {
-	text, isValid := d.readString()
+	text, isValid := d.readRawString()
+	isValid = isValid && bytes.IndexByte(text, '\\') < 0
 	unmarshaler, isUnmarshaler := reflect.TypeAssert[encoding.TextUnmarshaler](target.Addr())
 	return isValid && isUnmarshaler && unmarshaler.UnmarshalText(text) == nil
 }
@@ -191,14 +203,40 @@ func (d *canonicalDecoder) decodeBytes(target reflect.Value) bool {
 	return isQuoted && err == nil && base64.StdEncoding.EncodedLen(length) == len(text) // Decode skips line breaks.
 }
 
+func (d *canonicalDecoder) consumeDigits() (hasDigit bool) {
+	for len(d.input) > 0 && '0' <= d.input[0] && d.input[0] <= '9' {
+		d.input, hasDigit = d.input[1:], true
+	}
+	return hasDigit
+}
+
+// consumeInteger leaves a digit after a leading zero, and an exponent, which no caller accepts after a value.
+func (d *canonicalDecoder) consumeInteger() (hasDigit bool) {
+	d.consumePrefix("-")
+	return d.consumePrefix("0") || d.consumeDigits()
+}
+
+// decodeFloat accepts a number without an exponent that is the shortest text of its value, apart from trailing zeros. So none is rounded.
+func (d *canonicalDecoder) decodeFloat(target reflect.Value) bool {
+	start := d.input
+	hasDigit, hasFraction := d.consumeInteger(), d.consumePrefix(".")
+	if hasFraction {
+		hasDigit = hasDigit && d.consumeDigits()
+	}
+	text, bitCount := start[:len(start)-len(d.input)], target.Type().Bits()
+	value, err := strconv.ParseFloat(string(text), bitCount)
+	if target.SetFloat(value); hasFraction {
+		text = bytes.TrimSuffix(bytes.TrimRight(text, "0"), []byte("."))
+	}
+	var buffer [32]byte
+	// The shortest text of a large integer can end in zeros that its value lacks.
+	isSmall := math.Abs(value) <= 1<<24 || bitCount == 64 && math.Abs(value) <= maxExactInteger
+	return hasDigit && err == nil && isSmall && bytes.Equal(text, strconv.AppendFloat(buffer[:0], value, 'f', -1, bitCount))
+}
+
 func (d *canonicalDecoder) decodeInteger(target reflect.Value) bool {
 	start := d.input
-	d.consumePrefix("-")
-	if !d.consumePrefix("0") { // No caller accepts a digit after the value, so a leading zero fails there.
-		for len(d.input) > 0 && '0' <= d.input[0] && d.input[0] <= '9' {
-			d.input = d.input[1:]
-		}
-	}
+	d.consumeInteger()
 	text := string(start[:len(start)-len(d.input)])
 	if target.CanInt() {
 		value, err := strconv.ParseInt(text, 10, target.Type().Bits())

@@ -1,6 +1,7 @@
 package jsoncodec
 
 import (
+	"bytes"
 	"encoding/json"
 	"math"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,6 +23,8 @@ type plainOrder struct {
 	NAME     string
 	Excluded int `json:"-"`
 	IsPaid   bool
+	Weights  []float64
+	Ratio    float32
 	Data     []byte
 	Counts   [][]uint16
 	Limit    **int
@@ -35,6 +39,7 @@ func buildPlainOrder() plainOrder {
 		ID: math.MaxUint64, Small: math.MinInt8, Large: math.MaxInt64, Name: "Zürich", NAME: "b", IsPaid: true, Data: []byte{1, 255, 3, 4},
 		Counts: [][]uint16{{0, 10, math.MaxUint16}, {}, nil}, Limit: new(new(0)), Children: []*plainOrder{nil, {Data: []byte{}}},
 		Due: time.Unix(1_800_000_000, 5).In(time.FixedZone("", 3600)), Origins: []*netip.Addr{nil, new(netip.MustParseAddr("192.0.2.1"))},
+		Weights: []float64{0, -10.5, 1.0 / 3, 1 << 53}, Ratio: 0.1,
 	}
 }
 
@@ -48,7 +53,14 @@ func checkCanonicalResult(t *testing.T, document []byte) bool {
 		require.Nil(t, (&kindChecker{scanner: scanner{document: document}}).checkValue(p, 0, false), "document %q", document)
 	}
 	if isAccepted {
-		require.True(t, json.Valid(document) && decodeStrictly(document, &expected), "document %q", document)
+		require.True(t, json.Valid(document) && decodeStrictly(bytes.TrimSpace(document), &expected), "document %q", document)
+	}
+	if isAccepted && (&kindChecker{scanner: scanner{document: document}}).checkValue(p, 0, false) == nil {
+		require.NoError(t, decodeStandard(document, nil, reflect.ValueOf(new(plainOrder)), p), "document %q", document)
+	}
+	if DecodePlainInput(document, new(plainOrder)) {
+		require.True(t, isAccepted && utf8.Valid(document), "document %q", document)
+		require.NoError(t, CheckInput(document, p.goType), "document %q", document)
 	}
 	if !reflect.DeepEqual(expected, actual) {
 		require.Equal(t, expected, actual, "document %q", document)
@@ -60,6 +72,11 @@ func TestCanonicalDecoderAgreesWithStandardLibraryAfterEverySingleByteEdit(t *te
 	document, err := json.Marshal(buildPlainOrder())
 	require.NoError(t, err)
 	require.True(t, checkCanonicalResult(t, document))
+	checkSingleEdits(t, document)
+}
+
+func checkSingleEdits(t *testing.T, document []byte) {
+	t.Helper()
 	for offset := range len(document) + 1 {
 		head, tail := document[:offset], document[min(offset+1, len(document)):]
 		checkCanonicalResult(t, head)
@@ -71,6 +88,20 @@ func TestCanonicalDecoderAgreesWithStandardLibraryAfterEverySingleByteEdit(t *te
 	}
 }
 
+// escapedDocument has whitespace, reordered members and every kind of escape.
+const escapedDocument = ` { "Counts" : [ [ 1 , 2 ] , [ ] ] ,	"name": "\"\\\/\b\f\n\r\t\u00fC\ud83d\ude00\\", "i": -1, "Empty": { } } `
+
+func TestCanonicalDecoderAcceptsDocumentsOfOtherEncoders(t *testing.T) {
+	document := []byte(escapedDocument)
+	require.True(t, checkCanonicalResult(t, document))
+	checkSingleEdits(t, document)
+	for _, refused := range []string{
+		`{"name":"\ud83d"}`, `{"name":"\ud83d\u0041"}`, `{"name":"\ude00"}`, `{"i":1,"i":1}`, `{"i":1,}`, `{"Ratio":16777217}`, `{"Ratio":1.}`,
+	} {
+		require.False(t, checkCanonicalResult(t, []byte(refused)), refused)
+	}
+}
+
 func FuzzCanonicalDecoder(f *testing.F) {
 	document, err := json.Marshal(buildPlainOrder())
 	require.NoError(f, err)
@@ -78,7 +109,8 @@ func FuzzCanonicalDecoder(f *testing.F) {
 	for _, seed := range []string{
 		`null`, `{}`, `{"id":-0}`, `{"i":-0}`, `{"id":1,"id":null}`, `{"Excluded":1}`, `{"-":1}`, `{"Name":"a"}`, `{"Data":[1]}`,
 		`{"Data":"AQ=="}`, `{"Data":"AR=="}`, "{\"Data\":\"AQ\r\n\r\n==\"}", `{"Counts":]}`, `{"Limit":null}`, `{"name":"a\"}`,
-		`{"Due":null}`, `{"Origins":[""]}`,
+		escapedDocument, `{"name":"\ud83d"}`, `{"name":"\ude00\ud83d"}`, `{"name":"\u+123"}`, `{"id":1,"i":1,"id":2}`, `{"Due":null}`,
+		`{"Weights":[null]}`, `{"Origins":[""]}`,
 		strings.Repeat(`{"Children":[`, 6000) + strings.Repeat(`]}`, 6000),
 	} {
 		f.Add([]byte(seed))
@@ -89,7 +121,7 @@ func FuzzCanonicalDecoder(f *testing.F) {
 func TestCanonicalDecoderSkipsOtherTypesAndNonzeroTargets(t *testing.T) {
 	type addressPointer *netip.Addr
 	for _, target := range []any{
-		new(float64), new(any), new(map[string]int), new([1]int), new(json.Number), new(json.RawMessage), new(struct{ netip.Addr }), new(addressPointer),
+		new(any), new(map[string]int), new([1]int), new(json.Number), new(json.RawMessage), new(struct{ netip.Addr }), new(addressPointer),
 		new(struct{ plainOrder }), &plainOrder{ID: 1},
 		new(struct {
 			Count int `json:"count,string"`

@@ -41,6 +41,18 @@ func Measure(document []byte, goType reflect.Type) Footprint {
 	return Footprint{MemoryBytes: memoryBytes, EncodedBytes: meter.nameBytes}
 }
 
+// EstimateFootprint is Measure, except that it returns an upper bound of MemoryBytes if that is at most twice the length of document.
+// That needs no scan. isBounded is false only for invalid JSON, which DecodePlainInput must then not get.
+func EstimateFootprint(document []byte, goType reflect.Type) (_ Footprint, isBounded bool) {
+	containerCount := int64(bytes.Count(document, []byte("[")) + bytes.Count(document, []byte("{")))
+	valueCount := 1 + containerCount + int64(bytes.Count(document, []byte(",")))
+	if extraBytes := valueCount*getPlan(goType).maxValueBytes + containerCount*stackBytesPerLevel; extraBytes <= int64(len(document)) {
+		return Footprint{MemoryBytes: int64(len(document)) + extraBytes}, true
+	}
+	measured := Measure(document, goType)
+	return measured, measured != Footprint{}
+}
+
 // checkFootprint scans document only if it has enough values to exceed the limit.
 func checkFootprint(document []byte, p *plan) error {
 	const spareBytes = base.MinDecodedLimit - base.MaxNestingDepth*stackBytesPerLevel

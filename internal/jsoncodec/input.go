@@ -17,6 +17,23 @@ func CheckInput(document []byte, goType reflect.Type) error {
 	return nil
 }
 
+// DecodePlainInput reports whether it has decoded document into the zero value that target points to, in one pass, and CheckInput
+// would accept it. Otherwise target is unchanged, and encoding/json has to decide.
+func DecodePlainInput(document []byte, target any) bool {
+	value := reflect.ValueOf(target).Elem()
+	p := getPlan(value.Type())
+	if p.err != nil {
+		return false
+	}
+	isDecoded, hasOwnKinds := decodeCanonical(document, nil, value, p)
+	// Of a plain type's documents, CheckInput refuses only those with a null in a wrong place.
+	if isDecoded && !hasOwnKinds && CheckInput(document, value.Type()) != nil {
+		value.SetZero()
+		return false
+	}
+	return isDecoded
+}
+
 type inputChecker struct{ scanner }
 
 func (c *inputChecker) checkValue(p *plan) *fieldError {

@@ -59,12 +59,7 @@ func (s *scanner) readValue() []byte {
 
 func (s *scanner) skipScalar() {
 	if s.document[s.offset] == '"' {
-		for s.offset++; s.document[s.offset] != '"'; s.offset++ {
-			if s.document[s.offset] == '\\' {
-				s.offset++
-			}
-		}
-		s.offset++
+		s.offset += findStringEnd(s.document[s.offset+1:]) + len(`""`)
 		return
 	}
 	for ; s.offset < len(s.document); s.offset++ {
