@@ -55,7 +55,11 @@ func (c *cluster) replaceWhenReady(ctx context.Context, targets []*node, duratio
 // Shutdown has released. It then adds the nodes again.
 func (c *cluster) leaveTogether(ctx context.Context, targets []*node, duration time.Duration) error {
 	first := slices.Index(c.nodes, targets[0])
-	leaving := slices.Concat(c.nodes[first:], c.nodes[:first])[:2+int(duration)%3]
+	leavingCount := 2
+	if c.usesDNS { // A directory that lists fewer nodes than replicas is invalid.
+		leavingCount += int(duration) % 3
+	}
+	leaving := slices.Concat(c.nodes[first:], c.nodes[:first])[:leavingCount]
 	if err := errors.Join(c.waitForReadiness(ctx), c.distributeDirectory(c.listEntriesWithout(leaving))); err != nil {
 		return err
 	}
