@@ -51,6 +51,13 @@ A wait that another node forwards returns early even if a handler there made it.
 
 The existing workloads covered none of it, since all their methods have `OnResult`. `findOwner` used a status read, so a cancel at a restarted node waited for the callee; a scripted test found that.
 
+A model tester then found two waits that the model, which has no liveness, could not:
+
+| Fault | Fix | Rejected alternative, and why |
+|---|---|---|
+| Sessions waited for `Start`, so a `Setup` that read an inherited call never returned, on any node | Such a read opens the sessions. Calls that arrive before `Start` count as lost | Opening them at every takeover with marks changes the usual failover for a rare program |
+| Under load, each run of a function that reads the newest calls met another outcome: 10 runs with 20 simulated clients | A discarded function stops deferrals for 500 ms: at most 2 runs | A pause for only the next run misses a `View` inside it, which needs the outcomes committed |
+
 ## What it gains by itself
 
 734d2aa7 with `EarlyResultDelay` at 0 and at 50 ms, alternating on a dedicated 32-core AMD EPYC virtual machine, in windows of 3 s. Every run had 0 violations. Times are in ms.

@@ -145,6 +145,7 @@ func (e *Engine) runTx(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 		tx.sql = sqlTx
 		functionErr = e.invokeOnWriter(tx, fn)
 		if unconfirmed := tx.findUnconfirmedRead(); unconfirmed != nil {
+			e.machine.NoteDiscardedFunction(unconfirmed.ID)
 			functionErr = unconfirmed
 		}
 		return functionErr

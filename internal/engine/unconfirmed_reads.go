@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -68,13 +69,8 @@ func (e *Engine) findEnclosingFunction(ctx context.Context) *Tx {
 }
 
 // findUnconfirmedRead returns the error that replaces the result of the function of tx, which has returned, or nil.
-func (tx *Tx) findUnconfirmedRead() error {
-	if tx.draft.Unconfirmed != nil {
-		return tx.draft.Unconfirmed
-	} else if nested := tx.nestedUnconfirmed.Load(); nested != nil {
-		return nested
-	}
-	return nil
+func (tx *Tx) findUnconfirmedRead() *protocol.UnconfirmedCallError {
+	return cmp.Or(tx.draft.Unconfirmed, tx.nestedUnconfirmed.Load())
 }
 
 // ConfirmMatches waits until no call that search may select is unconfirmed in a later snapshot, unless its outcome arrives meanwhile.

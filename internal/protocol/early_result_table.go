@@ -25,6 +25,8 @@ type EarlyResultTable struct {
 	hasBacklog atomic.Bool
 	// receivedCount counts the outcomes that have ever been deferred.
 	receivedCount atomic.Int64
+	// pausedUntil is the monotonic time until which no outcome is deferred.
+	pausedUntil atomic.Int64
 
 	// mutex guards the fields below, and those of a permit. Only the writer changes the keys of permits.
 	mutex   sync.Mutex
@@ -76,7 +78,8 @@ func (d DeferredOutcomes) ListCalls() (ids []base.RecordID) {
 // DeferOutcome takes status, which has arrived on conn, if it may be returned before its commit. The machine then applies and
 // acknowledges it, so it must be removed from its frame. isUrgent says that something other than a reader waits for that commit.
 func (t *EarlyResultTable) DeferOutcome(conn base.Conn, header wire.Header, status *wire.Status, now time.Duration) (isDeferred, isUrgent bool) {
-	if status.CallerEpoch != t.epoch || !status.State.IsFinal() || status.Rejected || len(status.Response) > maxEarlyResponseBytes {
+	if status.CallerEpoch != t.epoch || !status.State.IsFinal() || status.Rejected || len(status.Response) > maxEarlyResponseBytes ||
+		int64(now) < t.pausedUntil.Load() {
 		return false, false
 	}
 	t.mutex.Lock()

@@ -28,6 +28,8 @@ const (
 	maxMarkAge = time.Second
 	// unconfirmedJobDelay is how long a handler or hook that has read an unconfirmed call waits for its next run.
 	unconfirmedJobDelay = 100 * time.Millisecond
+	// deferralPause is how long no outcome is deferred after one has discarded a function. It exceeds the delay of that function's next run.
+	deferralPause = 500 * time.Millisecond
 )
 
 // earlyResults is the writer's state around an EarlyResultTable.
@@ -41,6 +43,8 @@ type earlyResults struct {
 	committedCount int64
 	// timer is armed while the table has a permit or an outcome.
 	timer timer
+	// hasWaitingRead says that a read has waited for an inherited mark. Sessions then do not wait for Start, which can follow that read.
+	hasWaitingRead bool
 }
 
 // inheritedMark repeats the Probe whose answer clears a mark of an earlier machine.
@@ -79,7 +83,8 @@ func (m *Machine) loadEarlyResults(hasReplicas bool) {
 func (m *Machine) mayMarkCall(c *call, s *session) bool {
 	isSupported := m.limits.EarlyResultDelay > 0 && m.early.hasReplicas && s.hello.HasReplicas && s.hasVersion6()
 	hasFollowUp := c.RequiresResultHook || c.Options != nil && (c.Options.Parent != 0 || c.Options.IsCompensation)
-	return isSupported && !hasFollowUp && !m.stopping && !s.timeouts.IsSilent() && !c.Inherited && !m.early.table.isInherited(c.ID)
+	isRunning := m.started.Get() && !m.stopping // Before Start, a hook may yet be registered.
+	return isSupported && !hasFollowUp && isRunning && !s.timeouts.IsSilent() && !c.Inherited && !m.early.table.isInherited(c.ID)
 }
 
 // getCallerEpoch returns the CallerEpoch of an answer on s.
@@ -239,6 +244,18 @@ func (m *Machine) CheckConfirmed(draft *Draft, call *record.CallRecord) error {
 	m.events[eventUnconfirmedRead]++
 	draft.Unconfirmed = &UnconfirmedCallError{ID: call.ID}
 	return draft.Unconfirmed
+}
+
+// NoteWaitingRead must follow a read that waits for the unconfirmed call id, so that its callee is asked even before Start.
+func (m *Machine) NoteWaitingRead(id base.CallID) {
+	m.early.hasWaitingRead = m.early.hasWaitingRead || m.early.table.isInherited(id)
+}
+
+// NoteDiscardedFunction is NoteWaitingRead for a function that runs again. Under load, each of its runs could meet another outcome.
+func (m *Machine) NoteDiscardedFunction(id base.CallID) {
+	if m.NoteWaitingRead(id); !m.early.table.isInherited(id) {
+		m.early.table.pausedUntil.Store(int64(m.now.Monotonic + deferralPause))
+	}
 }
 
 func (m *Machine) readConfirmedCall(draft *Draft, id base.CallID) (record.CallRecord, error) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -224,5 +225,82 @@ func TestOutcomeThatFullDisksDeferBlocksNoOtherRead(t *testing.T) {
 		s.setCalleeReachable(true)
 		s.Sleep(time.Minute)
 		s.requireState(id, callkernel.StateDone)
+	})
+}
+
+func TestSetupReadsInheritedCall(t *testing.T) {
+	reads := map[string]func(*callkernel.Kernel, context.Context, callkernel.TxFunc) error{
+		"View": (*callkernel.Kernel).View, "Migrate": (*callkernel.Kernel).Migrate,
+	}
+	for name, read := range reads {
+		t.Run(name, func(t *testing.T) {
+			runEarlyScript(t, func(s earlyScript) {
+				id := s.callAndWait(1)
+				var status callkernel.Status
+				s.setUpCaller = func(ctx context.Context, k *callkernel.Kernel) error {
+					return read(k, ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+						status, err = tx.GetStatus(ctx, id)
+						return err
+					})
+				}
+				s.killLeader()
+				require.EqualValues(t, 1, s.GetCounter("unconfirmed_call_inherited"))
+				require.Equal(t, callkernel.StateDone, status.State)
+				s.callAndWait(2)
+			})
+		})
+	}
+}
+
+func TestSetupThatHasReadInheritedCallRejectsNoCall(t *testing.T) {
+	runEarlyScript(t, func(s earlyScript) {
+		id := s.callAndWait(1)
+		s.setUpCaller = func(ctx context.Context, k *callkernel.Kernel) error {
+			_, err := k.GetStatus(ctx, id)
+			return errors.Join(err, s.SleepContext(ctx, 6*time.Second))
+		}
+		s.killLeader()
+		process, done := s.members[0].Process, s.Controller().NewSignal()
+		process.Go(func() {
+			defer done.Notify()
+			ctx, cancel := process.WithTimeout(process.Context(), time.Minute)
+			defer cancel()
+			state, err := inspectInHandler.SubmitAndWait(ctx, process.Node, "inspection", id)
+			assert.NoError(t, err)
+			assert.Equal(t, callkernel.StateDone, state)
+		})
+		require.NoError(t, done.Wait(s.Controller().Context()))
+		assert.Zero(t, s.GetCounter("call_rebound"))
+	})
+}
+
+func TestFunctionThatReadsNewestCallsCommitsUnderLoad(t *testing.T) {
+	runEarlyScript(t, func(s earlyScript) {
+		const clientCount = 20
+		leader, nextKey, isLoaded := s.findLeader(), 1, true
+		defer func() { isLoaded = false }()
+		for range clientCount {
+			leader.Go(func() {
+				for isLoaded {
+					nextKey++
+					_, _ = chargeCard.SubmitAndWait(leader.Context(), leader.Node, strconv.Itoa(nextKey), charge{Key: nextKey, IsValid: true})
+					s.Sleep(time.Duration(nextKey%clientCount) * time.Millisecond)
+				}
+			})
+		}
+		s.Sleep(time.Second)
+		runCount := 0
+		require.NoError(t, s.runOnLeader(func(ctx context.Context, _ *callkernel.Node, k *callkernel.Kernel) error {
+			return k.Update(ctx, func(ctx context.Context, _ *callkernel.Tx) error {
+				runCount++
+				for _, err := range k.FindCalls(ctx, callkernel.CallFilter{States: []callkernel.State{callkernel.StatePending}}) {
+					if err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}))
+		assert.LessOrEqual(t, runCount, 2)
 	})
 }

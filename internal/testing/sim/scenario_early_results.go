@@ -50,6 +50,8 @@ type earlyResults struct {
 	// takeovers injects the faults that follow a Wait, after one in takeoverPeriod.
 	takeovers      *cluster.Injector
 	takeoverPeriod int
+	// setUpCaller, unless nil, is the start of the caller's Setup.
+	setUpCaller func(context.Context, *callkernel.Kernel) error
 }
 
 func runEarlyResultsScenario(s *simulation) error {
@@ -97,7 +99,14 @@ func (e *earlyResults) drawSettings() {
 func (e *earlyResults) startServices() {
 	e.Services = []callkernel.Service{{Name: "booking", Instances: 1}, {Name: "payments", Instances: 1}}
 	application := cluster.Application{ConfigureNode: func(process *cluster.Process, config *callkernel.NodeConfig, _ *base.Environment) {
-		config.Setup = func(ctx context.Context, k *callkernel.Kernel) error { return setUpCharges(ctx, k, process) }
+		config.Setup = func(ctx context.Context, k *callkernel.Kernel) error {
+			if e.setUpCaller != nil && k.Instance().Service == "booking" {
+				if err := e.setUpCaller(ctx, k); err != nil {
+					return err
+				}
+			}
+			return setUpCharges(ctx, k, process)
+		}
 	}}
 	for number := 1; number <= 3; number++ {
 		e.callers = append(e.callers, e.AddInstance(fmt.Sprint("booking-", number), "booking", application))
