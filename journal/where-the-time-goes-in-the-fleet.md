@@ -53,3 +53,8 @@ Both runs held the rate, with 0 violations and 0 unfinished calls, of 2,846,540 
   It kept its instances for both runs. Whether its processor was slower was not measured. So the second lever is to move work off a host that is slow relative to its peers.
 - With faults, a backlog drains only as fast as the 4% of idle time allow. The outage of `customs` took 76 s to drain, and `drivers-5`, which had a new leader within a second of its kill, counts a failover of 280 s. That was not traced.
 - A fleet that `init` creates starts in time. But the testbed ran `init` on every node, which left 304 connections on each, and the start had about 800 handovers.
+
+## Question for the second run
+
+The health score, standby links and the commit pacer were tuned on one machine, where no host is 94% busy with a tunnel. Does the score move work off the slowest host there,
+without moves that feed on each other, and what do the cheaper commits give? That needs the same 100 hosts and the same three runs.
