@@ -34,6 +34,9 @@ func (r *Replica) OpenSnapshot() (position Position, content *io.SectionReader, 
 	return position, io.NewSectionReader(reader, 0, size), r.classifyError(err)
 }
 
+// GetPageBytes returns the unit in which the content of OpenSnapshot is readable.
+func (r *Replica) GetPageBytes() int { return r.file.GetPageBytes() }
+
 // snapshotReader stays readable if the file shrinks.
 type snapshotReader struct {
 	replica *Replica

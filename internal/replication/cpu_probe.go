@@ -40,7 +40,7 @@ func (n *Node) tickCPUProbe(now time.Duration, isSlower bool) {
 	if slices.ContainsFunc(n.groups, func(g *group) bool { return g.writer != nil }) { // Received frames wait behind the instances' work.
 		cpuDelay += h.RoundTrip
 	}
-	probe.isRequested = isSlower && cpuDelay > h.Score/4
+	probe.isRequested = isSlower && max(h.CPUQueueing, probe.waits[0]-slownessMargin) > h.Score/4
 	probe.wasRequested = probe.isRequested || probe.wasRequested && h.slowTime > 0
 	if measureWait == nil || probe.isRunning || now < probe.dueAt {
 		return

@@ -156,7 +156,7 @@ func (l *leadership) tick() {
 		return
 	}
 	for _, f := range l.followers {
-		if s := f.stream; s != nil && s.sentCount > s.writtenCount && n.clock-s.progressAt > n.getTimeouts(f.peer).progress {
+		if s := f.stream; s != nil && s.sentCount > s.writtenCount && n.clock-s.progressAt > n.getTimeouts(f.peer).progress+2*s.window.lastLatency {
 			f.abortStream()
 		}
 	}

@@ -82,6 +82,11 @@ type currentMarker interface {
 	MarkCurrent() bool
 }
 
+// pagedDatabase is a Database whose snapshot can be read in pieces of less than Limits.ChunkBytes.
+type pagedDatabase interface {
+	GetPageBytes() int
+}
+
 // SnapshotWriter builds a copy beside the present one.
 type SnapshotWriter interface {
 	io.Writer

@@ -112,7 +112,10 @@ func (l *leadership) updateStream(f *follower) {
 	if state.IsWriting || state.PieceCount > s.writtenCount {
 		s.progressAt = l.node.clock
 	}
-	s.writtenCount = min(max(s.writtenCount, state.PieceCount), s.sentCount)
+	n, writtenCount := l.node, min(max(s.writtenCount, state.PieceCount), s.sentCount)
+	maxQueueing := max(n.getTimeouts(nil).congestion, state.Timeout) / 2
+	s.window.recordWritten(int(writtenCount-s.writtenCount), n.scheduler.Now().Monotonic, maxQueueing, streamWindow*n.limits.ChunkBytes)
+	s.writtenCount = writtenCount
 	if timeout := l.node.limits.ElectionTimeout; state.HasFailed {
 		if f.streamFailureCount > 0 {
 			f.retryStreamAt = l.node.clock + base.ComputeBackoff(timeout, maxStreamBackoff, f.streamFailureCount)

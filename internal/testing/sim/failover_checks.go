@@ -49,6 +49,7 @@ func (f *fleet) checkBalanced() error {
 	}
 	share := (len(f.instanceNames) - 1 + nodeCount - 1) / nodeCount
 	if slices.ContainsFunc(slices.Collect(maps.Values(counts)), func(count int) bool { return count > share }) {
+		f.KeepHeartbeats() // A node's penalty ends only with a tick.
 		return fmt.Errorf("the nodes run %v instances, but their share is %d", counts, share)
 	}
 	return nil

@@ -36,7 +36,7 @@ func TestSlowLeaderLosesItsInstanceUntilItHasRecovered(t *testing.T) {
 				}
 				f.callAllInstancesFor(10 * time.Second)
 				err := checkProblem(preferred, "The node is slow")
-				f.callAllInstancesFor(35 * time.Second)
+				f.callAllInstancesFor(50 * time.Second)
 				if problem := preferred.Process.Node.GetStats().Problem; problem != "" {
 					return fmt.Errorf("the recovered node reports %q", problem)
 				}
@@ -81,12 +81,12 @@ func TestSlowNodeStaysAwayTwiceAsLongAfterEachRelapse(t *testing.T) {
 		preferred, fault := f.findPreferredMachine(), newSlowDiskFault(200*time.Millisecond)
 		callWhile := func(isRunning bool) time.Duration {
 			start := f.Elapsed()
-			for (f.findRunningMachine() == preferred) == isRunning && f.Elapsed()-start < 2*time.Minute {
+			for (f.findRunningMachine() == preferred) == isRunning && f.Elapsed()-start < 3*time.Minute {
 				f.callAllInstancesFor(200 * time.Millisecond)
 			}
 			return f.Elapsed() - start
 		}
-		for _, hold := range []time.Duration{15 * time.Second, 30 * time.Second, time.Minute} {
+		for _, hold := range []time.Duration{30 * time.Second, time.Minute, 2 * time.Minute} {
 			repair := fault.inject(preferred)
 			callWhile(true)
 			repair()

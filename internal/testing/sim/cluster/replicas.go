@@ -42,6 +42,9 @@ func (a heartbeatAlarm) Reset(delay time.Duration) bool {
 	return a.Stop()
 }
 
+// KeepHeartbeats postpones their stop, for a timeout that can exceed nodeIdleTime.
+func (c *Cluster) KeepHeartbeats() { c.noteActivity() }
+
 // noteActivity follows each commit, sync and fault, and each start and exit of a process.
 func (c *Cluster) noteActivity() {
 	c.activeAt = c.Elapsed()
