@@ -120,7 +120,11 @@ func (t *memberTable) listSilentTargets() []string {
 }
 
 func (t *memberTable) hasHeardAllNodes() bool {
-	return (t.node.getService().DNS == "" || len(t.addresses) > 0) && len(t.listSilentTargets()) == 0
+	service := t.node.getService()
+	if len(t.conns) < len(t.node.options.GetDirectory().ListNodes(service.Name))-1 { // This spares a pass over a large service.
+		return false
+	}
+	return (service.DNS == "" || len(t.addresses) > 0) && len(t.listSilentTargets()) == 0
 }
 
 // listAddresses returns the sorted addresses at which a process of node answers.

@@ -36,7 +36,7 @@ type throttle[T any] struct {
 	pressure int
 	// aboveTargetSince is 0 while the queue is within its target.
 	aboveTargetSince time.Duration
-	// isCongested lasts until the first group is lifted, so that the callers that have yet to call are throttled too.
+	// isCongested says that it has been above its target for congestionDuration.
 	isCongested bool
 	congestedAt time.Duration
 	// liftCount is the size of the latest group, or 0 after congestion.
@@ -107,7 +107,7 @@ func (t *throttle[T]) hasShortQueue() bool { return t.pressure < fullPressure/2 
 
 func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
 	if t.pressure = pressure; pressure <= fullPressure {
-		t.aboveTargetSince, t.isCongested = 0, t.isCongested && t.flows.Len() > 0
+		t.aboveTargetSince, t.isCongested = 0, false
 		return
 	}
 	t.aboveTargetSince = base.PickEarliest(t.aboveTargetSince, now)
@@ -122,7 +122,7 @@ func (t *throttle[T]) liftFlows(now time.Duration, method base.MethodName, start
 	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay {
 		return
 	}
-	t.isCongested, t.liftCount = false, clamp(2*t.liftCount, max(t.flows.Len()/firstLiftDivisor, 1), startCount)
+	t.liftCount = clamp(2*t.liftCount, max(t.flows.Len()/firstLiftDivisor, 1), startCount)
 	for remaining := t.liftCount; remaining > 0 && t.flows.Len() > 0; {
 		if f := t.flows.PopFront(); f.isThrottled {
 			f.isThrottled = false

@@ -40,17 +40,6 @@ func TestLongBatchesOfManyFramesAreThrottled(t *testing.T) {
 	}
 }
 
-func TestCallersAreThrottledUntilTheFirstLift(t *testing.T) {
-	m := newModel(t, 1, 1, 2*tick)
-	for range 5 {
-		m.runBatch(WriterLoad{QueueDelay: time.Second}, 50*tick, 1)
-	}
-	m.runBatch(WriterLoad{}, tick, 0)
-	require.True(t, m.runBatch(WriterLoad{}, tick, 1))
-	m.runBatch(WriterLoad{}, maxLiftDelay, 0)
-	require.False(t, m.runBatch(WriterLoad{}, tick, 1))
-}
-
 func TestFramesOfOtherWorkDoNotDisplaceTurns(t *testing.T) {
 	grantFirstTurns := func(load WriterLoad, freshCallCount int) (turnCount, callCount int) {
 		m := newModel(t, 100, 1, 2*tick)
