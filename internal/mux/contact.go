@@ -208,7 +208,7 @@ func (m *Mux) HasSuspicions() bool {
 }
 
 func (m *Mux) noteGreeting(l *link, greeting controlFrame) {
-	l.probeAge, l.answerFactor = 0, int(min(cmp.Or(greeting.timeoutFactor, slowAnswerFactor), maxAnswerFactor))
+	l.probeAge, l.answerFactor, l.health = 0, int(min(cmp.Or(greeting.timeoutFactor, slowAnswerFactor), maxAnswerFactor)), greeting.health
 	for _, w := range m.contacts.watches {
 		if w.Service == l.service && l.leadsTo(w.Target) {
 			w.restartTest(0)

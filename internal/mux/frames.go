@@ -65,7 +65,7 @@ type controlFrame struct {
 	isAnnouncement bool
 	// term is that of the sender's endpoint, or of the leader that kindLocation names.
 	term uint64
-	// target is the node name or address of kindLocation.
+	// target is the node name or address of kindLocation. In kindLocate, it is the node that has not answered a dial, or empty.
 	target string
 	// reason explains kindClose.
 	reason string

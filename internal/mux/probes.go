@@ -33,6 +33,8 @@ type linkContact struct {
 	receiveTick int
 	// answerFactor is the timeout factor in the peer's latest greeting.
 	answerFactor int
+	// health is from that greeting too.
+	health LinkHealth
 	// locateCount counts, until locateCountEnd, the peer's requests for the locations of instances that missedNode leads.
 	locateCount    int
 	locateCountEnd time.Duration
@@ -45,8 +47,10 @@ func (l *link) sendProbe() {
 	l.sendOffer()
 }
 
-func (m *Mux) noteLocate(l *link, instance string) {
-	node, _ := m.options.FindLeader(instance)
+// noteLocate watches a peer that seems not to reach the leader for which it searches. One search is enough if it follows an unanswered
+// dial and neither end is congested. The leader may then have no link that it could probe.
+func (m *Mux) noteLocate(l *link, locate controlFrame) {
+	node, _ := m.options.FindLeader(locate.to)
 	if node == "" || node == m.options.Node {
 		return
 	}
@@ -56,9 +60,18 @@ func (m *Mux) noteLocate(l *link, instance string) {
 	if node != l.missedNode {
 		return
 	}
-	if l.locateCount++; l.locateCount >= suspiciousLocates && l.service != m.options.Service && !m.options.IsPinned {
-		if w := m.contacts.addWatch(Peer{l.service, l.node}); w != nil {
-			w.searchEnd, w.missedNode = m.contacts.tick+watchTicks, node
+	l.locateCount++
+	hasMissedDial := locate.target != "" && (locate.target == node || locate.target == m.addresses[node]) && max(l.answerFactor, m.timeoutFactor) == 1
+	if l.locateCount < suspiciousLocates && !hasMissedDial || l.service == m.options.Service || m.options.IsPinned {
+		return
+	}
+	if w := m.contacts.addWatch(Peer{l.service, l.node}); w != nil {
+		w.searchEnd, w.missedNode = m.contacts.tick+watchTicks, node
+		if hasMissedDial && w.probedAt == 0 { // The search stands for the answer to a first probe.
+			w.answerFactor, w.answerHealth = l.answerFactor, l.health
+			if m.options.NoteSuspicion != nil {
+				m.options.NoteSuspicion()
+			}
 		}
 	}
 }

@@ -74,14 +74,6 @@ func (f *fleet) runSingleFaults() error {
 		}
 		f.Sleep(time.Second + f.drawOffset(time.Second))
 		name, fault := world.DrawElement(f.Random(), f.instanceNames[1:]...), world.DrawElement(f.Random(), f.listTakeoverFaults()...)
-		if fault.Name == "callers_cut_off" && f.Random().IntN(3) == 0 {
-			// The leader may have no link to the caller that it could probe. It then learns of the caller's searches from its followers.
-			fault.maxDuration = faultStallTimeout
-		} else if fault.Name == "callers_cut_off" {
-			if err := f.callInstance(name, fault.maxDuration); err != nil {
-				return fmt.Errorf("without a fault: %w", err)
-			}
-		}
 		if err := f.WaitUntil(time.Second, f.checkHealthy); err != nil { // A planned move can be under way.
 			return fmt.Errorf("without a fault: %w", err)
 		}
