@@ -1,7 +1,8 @@
-# A failover between saturated nodes exceeds 2 s (open)
+# A failover between saturated nodes exceeds 2 s (fixed)
 
 - **Found by:** `testbed run failover-saturated --seed 1217`, with 31 s. cefc37c made it an assumption of G11. It is a known issue again.
-- **Test:** `testdata/bugs/remaining/saturated-failover-exceeds-2s`, in the simulator: 100 callers, cores 40 times slower, and a call that takes 2.7 s after the kill.
+- **Test:** `testdata/bugs/remaining/saturated-failover-exceeds-2s`, in the simulator: 100 callers, cores 40 times slower, and a call that took 2.7 s after the kill. It now takes 1.8 s.
+- **Fixed by:** reconnect credit, standby links and announcements ([takeovers](../takeovers.md)). The rest of this file describes the earlier code.
 
 ## Runs
 
@@ -38,4 +39,4 @@ The node runs two instances on a quota that one had filled. Two things are not n
 - New calls overtake queued ones. `tracking-1` finished about 5,000 calls before the last of its 1,167. That is the [fresh lane](../flow-control.md), which keeps a backlog from starving new calls, and it delayed calls before the kill too.
 - One node accepted two connections per caller. I did not trace why. The slowest failover had one per caller.
 
-No fix was attempted. The takeover without any handshake also needed 3.5 s for its first result, so only cheaper work can reach 2 s on a tenth of a core.
+No fix was attempted then. The takeover without any handshake also needed 3.5 s for its first result, so only cheaper work can reach 2 s on a tenth of a core.
