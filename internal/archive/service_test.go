@@ -161,6 +161,13 @@ func (s *testService) insertRow(bodyBytes int) time.Time {
 	return time.Now()
 }
 
+// insertArchivedRow is insertRow for a service whose instance can move. A successor learns of a commit later than its leader.
+func (s *testService) insertArchivedRow(bodyBytes int) time.Time {
+	s.insertRow(bodyBytes)
+	s.waitUntilArchived()
+	return time.Now()
+}
+
 func (s *testService) getStats() callkernel.ArchiveStats {
 	node, _ := s.waitForRunner()
 	for _, replica := range node.GetStats().Replicas {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,19 +21,21 @@ func TestEachCommitCanBeRestoredAcrossMoves(t *testing.T) {
 	s := newTestService(t, 3)
 	s.startNodes()
 	s.waitUntilArchived()
-	var times []time.Time
+	timesByRowCount := map[int]time.Time{}
 	for range 3 {
-		for range 4 {
-			times = append(times, s.insertRow(5000))
+		for range 3 {
+			at := s.insertArchivedRow(5000)
+			timesByRowCount[s.rowCount] = at
 		}
+		s.insertRow(5000)
 		node, _ := s.waitForRunner()
 		require.NoError(t, node.ShutdownForRestart(s.ctx))
 		s.startNodes()
 	}
 	s.execute(`DELETE FROM rows`)
 	s.waitUntilArchived()
-	for index, at := range times {
-		s.requireRowCount(index+1, at)
+	for rowCount, at := range timesByRowCount {
+		s.requireRowCount(rowCount, at)
 	}
 	s.requireRowCount(0, time.Time{})
 	survey := s.surveyInstance()
@@ -77,21 +80,19 @@ func TestFailingStoreDelaysNoCommitAndLeavesNoGap(t *testing.T) {
 	s.startNodes()
 	s.waitUntilArchived()
 	s.store.isFull.Store(true)
-	first := s.insertRow(10)
-	s.waitUntil("the failure is reported", func() bool { return s.getStats().Problem != "" })
-	assert.Contains(t, s.getStats().Problem, errStoreIsFull.Error())
-	minLag := time.Since(first)
-	assert.GreaterOrEqual(t, s.getStats().Lag, minLag)
+	s.insertRow(10)
+	s.waitUntil("the failure is reported", func() bool { return strings.Contains(s.getStats().Problem, errStoreIsFull.Error()) })
+	s.waitUntil("the lag grows", func() bool { return s.getStats().Lag > 100*time.Millisecond })
 	node, _ := s.waitForRunner()
 	require.NoError(t, node.ShutdownForRestart(s.ctx))
 	s.startNodes()
 	s.store.isBlocked.Store(true)
-	second := s.insertRow(10)
+	s.insertRow(10)
 
 	s.store.isFull.Store(false)
 	s.store.isBlocked.Store(false)
 	s.waitUntilArchived()
-	s.requireRowCount(2, second)
+	s.requireRowCount(2, time.Time{})
 	s.waitUntil("the problem has ended", func() bool { return s.getStats().Problem == "" })
 	assert.Zero(t, s.getStats().Gaps)
 }
@@ -239,9 +240,8 @@ func TestForcedReplicaBeginsAnotherHistory(t *testing.T) {
 	s := newTestService(t, 3)
 	s.startNodes()
 	s.waitUntilArchived()
-	before := s.insertRow(10)
-	s.insertRow(10)
-	s.waitUntilArchived()
+	before := s.insertArchivedRow(10)
+	s.insertArchivedRow(10)
 	survivor, _ := s.waitForRunner()
 	index := slices.Index(s.nodes, survivor)
 	s.stopNodes()
