@@ -201,7 +201,8 @@ func TestLostEndIsRefusedUnlessAnEarlierStateIsAllowed(t *testing.T) {
 
 func TestObjectOfAnotherNameOrVersionIsRefused(t *testing.T) {
 	s, _ := openFixture(t, archive.FormatVersion, "plain")
-	require.NoError(t, os.CopyFS(filepath.Join(s.directory, "payments", "3f2a9c04d1e87b65"), os.DirFS(filepath.Dir(filepath.Dir(s.listFiles("nodes")[0])))))
+	serviceDirectory := filepath.Dir(filepath.Dir(s.listFiles("nodes")[0]))
+	require.NoError(t, os.CopyFS(filepath.Join(s.directory, "payments", "3f2a9c04d1e87b65"), os.DirFS(serviceDirectory)))
 	_, err := s.openReader()
 	require.ErrorContains(t, err, "000000000000de00, 3f2a9c04d1e87b65")
 	reader, err := archive.OpenReader(s.ctx, archive.ReaderOptions{Store: s.store, Service: "payments", ServiceID: "3f2a9c04d1e87b65"})
