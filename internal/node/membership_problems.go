@@ -39,7 +39,8 @@ func (n *Node) explainFormation() string {
 		return cmp.Or(n.explainRefusedID(), "The service exists. This node joins it once the other nodes find it in DNS.")
 	case lock != nil && !n.options.IsDevelopment:
 		return fmt.Sprintf("No node that responds has a disk of service %s with id %s. Start its nodes with their disks. If all are lost, "+
-			`restore the backups, or run "callkernel init %[1]s --replace %[2]s" to continue without rows.`, service.Name, lock.ID)
+			`restore the backups (from an archive: "callkernel restore -s %[1]s --in-place"), `+
+			`or run "callkernel init %[1]s --replace %[2]s" to continue without rows.`, service.Name, lock.ID)
 	case !isRequested:
 		return fmt.Sprintf(`No node that responds knows service %s. If it is new, run "callkernel init %[1]s". Otherwise start its nodes `+
 			"with their disks and its lock.", service.Name)
