@@ -58,3 +58,28 @@ Four cores of a 32-core AMD EPYC virtual machine, ext4 on a virtual disk. Other 
 - The final commit and the waits before it are 28 to 30% of a typical call, and 28 to 38% of a slow one. The callee's majority has the result all that time.
 - **The slowest 1%** have no single stall. All their commits take two to four times as long, and they arrive behind another slow commit (8 and 15 ms, against 1 and 3), so they are the calls of a burst in
   which the cores or the disk queue. At the higher rate, their last wait is two batch delays instead of one: that fits a cancelled call, whose `WaitCancel` and `Wait` each queue for the writer.
+
+## With early results and paced commits, at 0889709a
+
+The same machine and method, again beside other jobs. The floor now [returns early](early-results.md) too, and the hardware's limit is two commits and a round trip: about 1.2 ms.
+
+| ms | 336/s per core: typical | Slowest 1% | 1,008/s per core: typical | Slowest 1% |
+|---|---|---|---|---|
+| Caller: behind an earlier commit | 0.1 | 1.8 | 0.4 | 2.7 |
+| Caller: pause and wait for a core | 0.7 | 1.0 | 4.8 | 6.9 |
+| **Caller's commit** | 1.0 | 3.4 | 2.0 | 7.2 |
+| **Delivery** | 0.1 | 0.6 | 0.5 | 1.6 |
+| Callee: behind an earlier commit | 0.0 | 1.1 | 0.2 | 1.9 |
+| Callee: pause and wait for a core | 0.1 | 0.2 | 4.2 | 6.1 |
+| **Callee's commit** | 1.0 | 3.4 | 1.8 | 5.7 |
+| **Return** | 0.1 | 0.6 | 0.4 | 1.0 |
+| Any final commit before the return, and the wake-up of `Wait` | 0.0 | 0.2 | 0.2 | 0.4 |
+| **Total** | **3.2** | **12.3** | **14.3** | **33.4** |
+| p50 and p99 until the final commit | 9.6 | 53.8 | 20.5 | 41.0 |
+| The floor's p50 and p99 | 1.9 | 4.0 | 2.2 | 10.5 |
+| Times the floor | 1.7 | 3.1 | 6.4 | 3.2 |
+| CPU per call in µs, and the floor's | 1,826; 820 | | 852; 674 | |
+| Computing; waking threads; sending; disk; idle, in % | 39; 15; 10; 10; 27 | | 46; 18; 12; 9; 15 | |
+
+At the higher rate, 62% of a typical call is the two pauses between commits, which keep the cores from saturating. A commit still costs about twice the floor's CPU time, so only a cheaper commit shortens them.
+The slowest 1% are still the calls of a burst: their commits take three to four times as long as a typical one.
