@@ -3,7 +3,6 @@ package database
 import (
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"time"
 
@@ -15,11 +14,13 @@ import (
 // out for any SQL, at the cost of the statement's own query plan, it first runs as a trial with SQLite's text, and with that text and a
 // space. Every value but SQLite's text compares alike with both (journal/sql-times.md).
 
-// maxTrialGroups bounds the trials of a statement with many time arguments.
-const maxTrialGroups = 4
-
-// randomPattern matches a statement whose values and steps can differ between executions by chance.
-var randomPattern = regexp.MustCompile(`(?i)\brandom(blob)?\b`)
+const (
+	// A statement with more than maxSingleTrials time arguments tries them in trialGroupCount groups, which bounds the cost of a bulk insert.
+	maxSingleTrials = 16
+	trialGroupCount = 4
+	// confirmationCount is how often a difference must recur. One that random() causes does so with a probability of at most 1/4 each time.
+	confirmationCount = 12
+)
 
 type timeFormat func(time.Time) string
 
@@ -43,7 +44,11 @@ func (s statement) checkSuffixedTimes(ctx context.Context, arguments *argumentLi
 		return nil
 	}
 	// Each group has trials of its own, since the other parameters may have to match values with the suffix.
-	for group := range slices.Chunk(candidates, (len(candidates)+maxTrialGroups-1)/maxTrialGroups) {
+	groupSize := 1
+	if len(candidates) > maxSingleTrials {
+		groupSize = (len(candidates) + trialGroupCount - 1) / trialGroupCount
+	}
+	for group := range slices.Chunk(candidates, groupSize) {
 		switch isMismatch, err := s.hasTimeMismatch(ctx, arguments, group); {
 		case errors.Is(err, sqlite.ErrOpenWrite):
 			return base.Errorf(base.CodeStatementDenied, "a write with a time argument cannot be checked in a database that has the times of an "+
@@ -67,7 +72,8 @@ func (s statement) hasTimeMismatch(ctx context.Context, arguments *argumentList,
 		}
 		return figures
 	}
-	unequal := runTrial(func(instant time.Time) string { return formatPlainTime(instant) + " " })
+	formatUnequalTime := func(instant time.Time) string { return formatPlainTime(instant) + " " }
+	unequal := runTrial(formatUnequalTime)
 	plain := runTrial(formatPlainTime)
 	if err != nil || slices.Equal(plain, unequal) {
 		return false, err
@@ -75,8 +81,19 @@ func (s statement) hasTimeMismatch(ctx context.Context, arguments *argumentList,
 	// A figure can also differ because the statement returns its argument, or reads a clock. And its SQL may remove the suffix itself.
 	control := runTrial(func(instant time.Time) string { return formatPlainTime(instant) + "  " })
 	actual := runTrial(formatSuffixedTime)
+	recurs := func(index int) bool {
+		hasFigure := func(figures []uint64, expected uint64) bool {
+			return index < len(figures) && figures[index] == expected
+		}
+		for range confirmationCount {
+			if !hasFigure(runTrial(formatUnequalTime), unequal[index]) || !hasFigure(runTrial(formatPlainTime), plain[index]) {
+				return false
+			}
+		}
+		return true
+	}
 	for index := range min(len(plain), len(unequal), len(control), len(actual)) {
-		if plain[index] != unequal[index] && unequal[index] == control[index] && plain[index] != actual[index] {
+		if plain[index] != unequal[index] && unequal[index] == control[index] && plain[index] != actual[index] && recurs(index) {
 			return true, nil
 		}
 	}
@@ -94,9 +111,5 @@ func (s statement) runTimeTrial(ctx context.Context, arguments *argumentList, gr
 		}
 	}
 	trial, err := s.RunTrial(ctx)
-	figures := []uint64{trial.ErrorCode, trial.RowCount, trial.ChangeCount}
-	if randomPattern.MatchString(s.text) {
-		return figures, err
-	}
-	return append(append(figures, trial.StepCount), trial.ColumnHashes...), err
+	return append([]uint64{trial.ErrorCode, trial.RowCount, trial.ChangeCount, trial.StepCount}, trial.ColumnHashes...), err
 }

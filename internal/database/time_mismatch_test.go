@@ -55,6 +55,8 @@ func TestComparisonOfSuffixedTimeWithTextOfSQLiteIsRefused(t *testing.T) {
 		"SELECT * FROM orders WHERE due_at = ? AND created_at = ?",
 		"SELECT id FROM orders WHERE (created_at, id) > (?, 0) ORDER BY created_at, id LIMIT 1",
 		"SELECT ?, random() FROM (SELECT created_at AS renamed FROM orders) WHERE renamed = ?",
+		"SELECT sum(created_at = ?), random() FROM orders",
+		"SELECT id FROM orders WHERE due_at = ? AND created_at = ? AND due_at IN (?, ?, ?)",
 		"SELECT id FROM orders WHERE datetime(due_at) = ?",
 		"DELETE FROM orders WHERE created_at IN (?, ?, ?, ?, ?, ?, ?, ?, ?)",
 		"DELETE FROM orders WHERE created_at <> ?",
@@ -85,6 +87,17 @@ func TestSuffixedTimeThatMeetsNoTextOfSQLiteIsAccepted(t *testing.T) {
 			assert.Equal(t, expected, scanValue[string](t, db, query, repeatArgument(query, testMidnight)...), query)
 		}
 	}
+}
+
+func TestRandomDefaultCausesNoRefusalOfSuffixedTime(t *testing.T) {
+	db := createOrders(t)
+	require.NoError(t, runStatement(db, "CREATE TABLE samples (at DATETIME, bucket DEFAULT (random() & 1))"))
+	require.NoError(t, db.RunFunction(func(tx *Tx) (err error) {
+		for count := 0; count < 100 && err == nil; count++ {
+			err = execStatement(tx, "INSERT INTO samples (at) VALUES (?) RETURNING bucket", testMidnight)
+		}
+		return err
+	}))
 }
 
 func TestTrialLeavesTheStateOfTheConnectionUnchanged(t *testing.T) {
