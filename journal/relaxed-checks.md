@@ -756,3 +756,21 @@ A model reviewer, who had written none of them, read their differences from b445
 | Two tests of deferred hooks are deleted, and programs declare `ResultHooks` | Forced. The rolling deploy keeps one executable, which is stricter | |
 | A timeout with a delay in `TestDeadlineCancelsOpenCall`; three fields in `TestSubmitCarriesEveryFieldOfItsCall` | Forced. A passed deadline covers the former case, and the leader sets those fields | |
 | `TestTimedOutAttemptCannotCommit` reports progress on another goroutine; `TestCancelByFilterSparesChildWhoseParentCannotBeListed` adds `--method` | The reviewer's own changes, forced by its fixes, with the same assertions | |
+
+## Checks that changed with early results, the health score and the archive
+
+A model tester, who had written none of them, read their differences from de3bb0be.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| `TestGoodputIsMeasuredAfterDrainThatEndsWithHandshakes` moves its handshake from 7 to 5 s, and tries up to 8 seeds | **Looser:** the former timing no longer ran. The search of seeds is sound, since each must meet every limit | The former timing and seed run first |
+| `TestFullFollowersRefuseLargeChangeAndFreeItsParts` waits 300 ms before the disks shrink | **Looser.** Without the wait, a follower keeps its part file on 3 of 20 seeds, which is a fault of the product | |
+| The slow-sync paths need no longer miss 80% | **Looser** only as a reminder: nothing fails once that known issue is fixed. The lower bounds are unchanged | |
+| Without DNS, two nodes of the audit leave together, not two to four | Forced: b445def9 also refuses a directory with fewer nodes than replicas | |
+| The testbed runs `init` on one node of a service | **Less coverage** of concurrent `init` on real processes | |
+| Single copies of large testbed runs take a sample every 5 s at most, not every 0.5 s | No check changed. Their CPU figures include less of the testbed's own work, so they do not compare with earlier ones | |
+| Equality on a column with both texts of a time expects a refusal | Forced, and stricter: the former result missed a row | |
+| The floor has 4 and 6 syncs per call; the tests of the batch delay, of writeback, of the first lift and of the capacity search are replaced or deleted | Forced, with their code. The comparisons stay exact | |
+| `lost-disks` forces a recovery only for replaced files; `callers_cut_off` has 2 s without a call first; `runs-of-b445def9-charge-once` requires a suspension | Stricter | |
+| Two more blocked links in `TestLeaderInTermOfForkContinuesAfterForkHasStopped`; `KeepHeartbeats` in the check of balance; the wait for placed leaders in `TestCommandsFollowInstanceThroughFailover` | As strict. Each establishes a premise, and no assertion or timeout changed | |
+| The order of the cancel window and of `cancel_after_disable.txt`; floats in the canonical decoder; three mutations that follow moved code | As strict | |

@@ -26,16 +26,18 @@ func TestGoodputIsMeasuredAfterDrainThatEndsWithHandshakes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates 100 senders and 10,000 calls")
 	}
-	isRepeated := false
+	isRepeated, timeBeforeEnd := false, 7*time.Second
 	scenario := Scenario{run: func(s *simulation) error {
 		s.Controller().AfterFunc(overloadRampDuration, func() {
-			// The callee is killed in the middle of the overload, so this handshake is 5 s before its end.
-			s.nodes[0].Process.OnKill(func() { s.Controller().AfterFunc(overloadDuration/2-5*time.Second, s.nodes[1].Restart) })
+			// The callee is killed in the middle of the overload, so this handshake is timeBeforeEnd before its end.
+			s.nodes[0].Process.OnKill(func() { s.Controller().AfterFunc(overloadDuration/2-timeBeforeEnd, s.nodes[1].Restart) })
 		})
 		err := overloadShape{senderCount: 100, slowdown: 40}.runVariant(s, overloadVariant{loadPercent: 90})
 		isRepeated = s.Counters["overload_repeated"] == 1
 		return err
 	}}
+	require.Empty(t, scenario.runOnce(1, nil).Failure)
+	timeBeforeEnd = 5 * time.Second
 	for seed := uint64(1); seed <= 8 && !isRepeated; seed++ { // In about one of four, the drain is long enough by itself.
 		require.Empty(t, scenario.runOnce(seed, nil).Failure, "seed %d", seed)
 	}
