@@ -49,3 +49,11 @@ Page deltas are compared with whole WAL frames in [change-capture.md](change-cap
 - The two variants in the dense workload, and idle CPU time, on an idle machine.
 - The gain from heartbeat replies that travel with other frames (`93e5944`), and from never postponing the
   hedge alarm (`60b26d4`).
+
+## The fastest follower
+
+Followers were ranked by their index, which the eager one always wins. One restart of a near follower therefore left commits on one that was 30 ms away: a p50 of 52 ms instead of 5.4, for good.
+
+The leader now times one message at a time per follower, until its acknowledgement. The other follower's batches supply four samples a second, so this needs no message and works with b445def9.
+The delay is the shorter of the last two samples, or the age of the pending one, and the eager follower keeps its place until another needs less than two thirds of that.
+In the 20 s after the same restart the p50 was 5.9 ms, against 5.8 before it. It costs two reads of the clock per commit.

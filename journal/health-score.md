@@ -1,0 +1,73 @@
+# One health score decides leadership
+
+## Problem
+
+At b445def9 only silence, a sync of a second and a broken link moved an instance within seconds. These were measured with real processes in network namespaces:
+
+| Fault on the leader | Result at b445def9 |
+|---|---|
+| Syncs of 200 or 500 ms | It stayed, at a p99 of 1.2 or 10 to 17 s, without a warning |
+| A round trip of 200 ms; 200 kbit/s | It stayed, at a p99 of 0.6 s; 20 s |
+| 1.5% of a core | It moved after 28 s |
+| Paused for 3 s of every 6 s | 5 or 6 failovers in 40 s |
+| The preferred node's syncs take 450 ms | 9 failed handovers in 40 s, each of which stopped a healthy leader |
+
+Each timeout adapted to the node's own mean, so a slow node became its own standard.
+
+## The rule
+
+A node adds its sync time, the round trip to its nearest peer, its waits for a CPU and its recurring interruptions. It compares that with the score that a majority reaches without it,
+in its groups that commit or read. The node judges itself, and reports the result as the penalty that broken links already used. So b445def9 leaders respect it, and all leaders sort alike.
+
+| Choice | Alternative, and why not |
+|---|---|
+| Scores travel in a replication frame that leaves anyway, with an echoed timestamp | The nodes' reports: each change goes to every node of the service. The existing ping waits for up to two ticks, and cannot see 200 ms. An immediate pong costs a packet, and packets are the fleet's largest cost |
+| The reference is the slowest node of the best majority | The fastest follower: with two slow disks of three every commit needs one of them, so the move gains nothing |
+| Only active groups count | All peers: an idle one has no recent sync, and looks fast while every disk slows down |
+| Three times plus 60 ms, or twice plus 250 ms | Only the first: a host with 60 competing processes beside hosts with 12 kept its instance, at 5 to 6 times their p99 |
+| One pause moves nothing for long. A second within 16 s is a fault | A hold after each failover: `TestInstanceStaysWithTheNodeThatReplacedItsSilentLeader` requires the return after each of eight pauses, 19 s apart. So pauses that rare still fail over each time |
+| The first hold is 30 s | 15 s: 200 kbit/s suffices for a follower, so the instance returned after 25 s and left again |
+
+## CPU needed a probe
+
+I expected the lateness of ticks to suffice. It finds a starved leader in 4 s. But once that node runs nothing, the scheduler serves its short wake-ups at once: the instance returned three times in 80 s,
+at a p99 of 1.3 s. A tenth of a core was not found at all before the balancer acted, at 31 s. And followers under the same quota as a saturated leader look idle.
+
+So a suspect computes for 50 ms, and so do its peers if that explains its score.
+
+| Probe | Result |
+|---|---|
+| The thread's own running time | It also waits for the process's other goroutines, so a busy leader cannot use it |
+| `schedstat`, `cpu.max` or pressure files | Not built. Each misses some limit: a stopped process, a hypervisor, or another system |
+| **The process's CPU time against the elapsed time** | Kept. 1.5% of a core: moved after 3.6 s, and stayed away. A tenth: 7.7 s |
+| Peers probe for any long round trip | On a busy machine their waits raised the reference, probably the reason why a link of 200 ms once took 15.6 s. They now probe only if the suspect's own probe has waited |
+
+It costs at most 0.5% of a core on the nodes involved. A process that uses three quarters of its cores is not short of CPU, and its instances would slow the next node too, so it keeps them.
+
+## Successors
+
+- A leader skips a follower whose acknowledgements take much longer than the other one's. That covers catching up, a b445def9 node, and the 3 s before a restarted node's verdict.
+  My first version counted the first acknowledgement after a restart, which includes the downtime, and delayed the return in an idle group by 3 s.
+- A failed transfer blocks that node for 20 s, doubling. Kept per term, the count was lost whenever the late successor started an election. Applied to a slow leader's own failures, it probably caused moves of 17 and 27 s at 200 kbit/s.
+- A healthy leader hands over only to the first choice, and nobody takes an instance while the first lock spreads. The start of `fleet` had about 700 such transfers, often three per instance.
+
+## Committing without the leader's disk
+
+Not built. SQLite's commit would precede the leader's log, so after a crash the database could be ahead of it, which recovery and the restart proof exclude. The WAL and its checkpoints use the same disk.
+The gain is the 3 to 6 s until the instance has moved.
+
+## What it replaced
+
+| Before | Now |
+|---|---|
+| A hold for broken links, which doubled with each report | One hold for links and slowness, which doubles once per relapse |
+| Candidates, acceptance, settling and an interval per instance for balancing | [The budget](move-budget.md) |
+| Ranking followers by their index and latest response | Their [measured delay](replication-shipping.md#the-fastest-follower) |
+
+The detector of a stalled log stays, because a failover after 1.2 s cannot wait for a verdict. So do the timeouts of a hung kernel, which are about one instance, and the backoffs of moves, which existing tests fix.
+The score itself and the transfer's backoff are new. The product grew by about 750 lines, including the budget.
+
+## A fragile test
+
+`TestOverloadCausesNoElectionAndNoDemotion` failed on 21 of 40 other seeds before any change: the baseline of a commit's duration drifted up so fast that nine minutes of overload counted as normal.
+Not decaying the estimate while a commit waits left 4 failures, and lengthened the timeouts of every busy node. Halving the drift left none.
