@@ -764,7 +764,7 @@ A model tester, who had written none of them, read their differences from de3bb0
 | Change | Verdict | Since then |
 |---|---|---|
 | `TestGoodputIsMeasuredAfterDrainThatEndsWithHandshakes` moves its handshake from 7 to 5 s, and tries up to 8 seeds | **Looser:** the former timing no longer ran. The search of seeds is sound, since each must meet every limit | The former timing and seed run first |
-| `TestFullFollowersRefuseLargeChangeAndFreeItsParts` waits 300 ms before the disks shrink | **Looser.** Without the wait, a follower keeps its part file on 3 of 20 seeds, which is a fault of the product | |
+| `TestFullFollowersRefuseLargeChangeAndFreeItsParts` waits 300 ms before the disks shrink | **Looser.** Without the wait, a follower keeps its part file on 3 of 20 seeds. That is the [recorded limit](bugs/d9-abandoned-parts-keep-disk-full.md) of space that another program takes, so the wait is sound | `docs/replication.md` states the limit |
 | The slow-sync paths need no longer miss 80% | **Looser** only as a reminder: nothing fails once that known issue is fixed. The lower bounds are unchanged | |
 | Without DNS, two nodes of the audit leave together, not two to four | Forced: b445def9 also refuses a directory with fewer nodes than replicas | |
 | The testbed runs `init` on one node of a service | **Less coverage** of concurrent `init` on real processes | |
