@@ -43,7 +43,9 @@ q is the mean commit minus twice the fastest, and n the mean number of inputs an
 The factors with n are at most 1. Without one, the busiest instances got the longest intervals, since their commits are the slowest. That is the wrong way round: more calls wait for them.
 5 × q, my first rule, varied too much between nodes: a p99 of 59 ms against 50 on the disk at 2,000.
 
-**Chosen:** √(160 ms × q) × 20/n, and at least 3 × q. The floor is the optimum of an M/M/1 model, and equals the period that was best on one-core hosts ([saturated-hosts.md](saturated-hosts.md)).
+On the disk, q includes waits that no interval shortens. At 2,000 calls a second there, an upper bound of 17 ms took the p99 from 51 to 48 ms, and one of 14 ms to 55.
+
+**Chosen:** √(160 ms × q) × 20/n, at most 17 ms, but at least 3 × q. The floor is the optimum of an M/M/1 model, and equals the period that was best on one-core hosts ([saturated-hosts.md](saturated-hosts.md)).
 The share that applies grows from 0 to 1 between 60 and 90% utilization. A hold ends at 128 operations and messages, or 120 ms after the commit. The test for closed loops is that of the delay.
 
 The inbox holds the inputs: the first one sets the alarm, and nothing wakes the writer before it.

@@ -8,8 +8,10 @@ import (
 const (
 	// minCommitInterval is the shortest interval that is worth the wake-up at its end.
 	minCommitInterval = time.Millisecond
-	// The interval is the geometric mean of the commits' queueing time and intervalScale: 13 ms for 1 ms, and 18 ms for 2.
-	intervalScale = 160 * time.Millisecond
+	// The interval is the geometric mean of the commits' queueing time and intervalScale: 13 ms for 1 ms. Beyond maxRegularInterval it
+	// would add more to a call's latency than it takes off the queues, part of which are the disk's.
+	intervalScale      = 160 * time.Millisecond
+	maxRegularInterval = 17 * time.Millisecond
 	// It shrinks in proportion to the inputs and jobs of a batch beyond smallBatchSize, since more calls wait for it. That makes
 	// it inversely proportional to the square root of the instance's load, which minimizes the host's mean wait.
 	smallBatchSize = 20
@@ -95,7 +97,8 @@ func (p *commitPacer) computeTarget(now time.Duration) time.Duration {
 	}
 	share := (p.getCPUUtilization(now) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
 	interval := math.Sqrt(float64(queueingTime)*float64(intervalScale)) * smallBatchSize / max(p.meanBatchSize, smallBatchSize)
-	return time.Duration(min(max(share, 0), 1) * max(interval, float64(minIntervalGain*queueingTime)))
+	interval = max(min(interval, float64(maxRegularInterval)), float64(minIntervalGain*queueingTime))
+	return time.Duration(min(max(share, 0), 1) * interval)
 }
 
 // recordHold takes the inputs that have waited until nextBatchAt. Only one in the second half of the hold is a hit: clients that the

@@ -50,9 +50,9 @@ func TestIntervalFollowsUtilizationAndQueueingTime(t *testing.T) {
 		expectedMilliseconds float64
 	}{
 		{0.6, contendedCommit, 0},
-		{0.75, contendedCommit, 9},
-		{0.9, contendedCommit, 18},
-		{1, contendedCommit, 18},
+		{0.75, contendedCommit, 8.5},
+		{0.9, contendedCommit, 17},
+		{1, contendedCommit, 17},
 		{1, 2*fastCommit + time.Millisecond, 12.5},
 		{1, 2*fastCommit + 20*time.Millisecond, 60},
 	} {
@@ -63,7 +63,7 @@ func TestIntervalFollowsUtilizationAndQueueingTime(t *testing.T) {
 }
 
 func TestIntervalShrinksForLargerBatches(t *testing.T) {
-	for batchSize, expectedMilliseconds := range map[float64]float64{1: 18, smallBatchSize: 18, 2 * smallBatchSize: 9, 1000: 6} {
+	for batchSize, expectedMilliseconds := range map[float64]float64{1: 17, smallBatchSize: 17, 2 * smallBatchSize: 9, 1000: 6} {
 		p := newUncontendedPacer(1)
 		runCommits(p, convergenceCount, contendedCommit, 1)
 		p.meanBatchSize = batchSize
@@ -82,7 +82,7 @@ func TestSlowCommitDoesNotPostponeNextBatch(t *testing.T) {
 	runCommits(p, convergenceCount, contendedCommit, 1)
 	start := p.nextBatchAt
 	p.recordCommit(commitTiming{batchStart: start, start: start, end: start + 3*contendedCommit})
-	assert.InEpsilon(t, 18*time.Millisecond, p.nextBatchAt-start, 0.03)
+	assert.InEpsilon(t, 17*time.Millisecond, p.nextBatchAt-start, 0.03)
 }
 
 func TestPacingIgnoresOneStall(t *testing.T) {
