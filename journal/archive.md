@@ -1,0 +1,62 @@
+# The continuous archive
+
+## Problem
+
+Replicas do not protect against a wrong `DELETE` or the loss of all disks, and a periodic backup loses every commit since it ran. Tools that follow
+SQLite's WAL know nothing of leaders, so they cannot continue across a failover. [Backups](../docs/backups.md) describes the result, and
+[the format](../docs/archive-format.md) its objects.
+
+## Decisions
+
+The leader of each instance reads committed entries through a cursor on its replication log, and stores them as immutable objects. The commit path
+only notes the time of each commit.
+
+| Decision | Alternative | Why |
+|---|---|---|
+| An object's name has its history and indexes, and a reader chooses a path through the objects | A lease, or conditional writes of one head object | Two leaders store the same committed entries, so a deposed one adds only duplicates. A store needs only put, get, list and delete |
+| Every replica keeps the log that is not archived, up to 128 MiB. Then there is a reported gap and a new base | A queue on the leader; or calls that wait | A successor continues without a base copy, and the disk stays bounded |
+| A base is the snapshot that a new replica gets, completed by the log | A read transaction | It holds back no checkpoint, however slow the store is |
+| A commit's time is an upper bound, noted when the leader commits it | A time in each entry | The log and the messages between nodes keep their formats |
+| Each node stores a mark every two intervals | An empty segment of each idle instance | One request per node shows that an idle instance is complete, or that its end is lost |
+| Histories are ordered by an ordinal in the archive | The generation of the database | Development mode and a manual restore do not increase the generation |
+| Retention uses the store's clock too | The node's clock alone | One wrong clock cannot empty the archive |
+| A restored file is marked as an earlier state, and goes through the existing recovery | A recovery of its own | Fencing and the report have one implementation |
+| Calls carry their routing key and labels to the callee only if the caller has an archive | Always | Other deployments send and store the same bytes as before |
+| `s3archive` uses minio-go | The AWS SDK | Fewer modules. Its listing ends without an error when the context does, so the package checks the context |
+
+## What the simulator found
+
+The scenario `archive` restores random times and compares each result with the committed states.
+
+- A deposed leader that had been paused stored a segment with late times, which hid its successor's commits from a restore.
+- The reported lag jumped before a new leader had found the end of the archive.
+- In 2 of 1,200 seeds, a restore past the retention failed as damaged instead of as out of range. One trace points to a delayed put that
+  brings back an expired manifest. No wrong state results, so the scenario accepts either error there.
+
+It detects three mutations of the archive. A fourth, which stores a manifest before the commits that complete its base, went undetected in 2,000 seeds.
+
+## Measurements
+
+One session at `81ea317`, on an AMD EPYC virtual machine with 32 cores. The archive was a directory on the disk of the databases.
+
+| Target | Result | Verdict |
+|---|---|---|
+| At most 10% of `capacity` | 1,230; 1,215; 1,299; 1,228 calls/s per core without, and 1,150; 1,036; 1,033; 950 with | **Missed: 16%** |
+| A lag of at most 5 s | At most 1.12 s | Met |
+| 10 GB at half the speed of a synced copy | 19.2; 12.6; 21.1 s, against 34.6; 8.3; 8.5 s | **Missed: 0.44** |
+| In 256 MiB | 136 MiB | Met |
+
+```sh
+go run ./cmd/testbed bench capacity --skip-floor --archive    # four at once, on four cores each; the runs without came first
+go run ./internal/testing/bench/restore -callkernel "$(which callkernel)" -table-bytes 10000000000
+```
+
+The CPU time per call is the same at all three fixed rates. At 1,008 calls/s per core, the p99 was 41 to 46 ms without the archive and 43 to 48 ms with
+it. That is close to the search's limit of 50 ms, so a few milliseconds move its result far. The archive's syncs on the same disk are a likely cause,
+which was not tested.
+
+The restore is encrypted, and replays 100,000 updates of random rows after the base. Each costs about 20 µs, because its page is read, verified and
+written again. On three shared cores, 2 GB had a ratio of 0.80 with 20,000 updates, and 1.27 from the log alone. The first version had 0.21 to 0.30 with
+100,000; it synced only at the end and read no segment ahead. The next step would be to apply the log to each part before that is written.
+
+A service of 64 small instances on three nodes, in one process, took 0.5 s for `--to`, 0.3 s for `--merge` and 7.1 s for `--in-place`.
