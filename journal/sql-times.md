@@ -45,7 +45,7 @@ They keep the suffix, so their equality with a value of SQLite is wrong. A state
 The statement itself is the search. It runs once with SQLite's text, and once with that text and a space, which equals nothing and sorts directly after it. Only a value with
 SQLite's text tells the two apart, so different rows, changes or counts of instructions prove the comparison, for any syntax and with the statement's own plan.
 A third text (two spaces) discounts columns that merely return the argument, and a run with the suffix discounts SQL that removes it itself.
-Up to 16 parameters are tried singly, since `due_at = ? AND created_at = ?` needs the suffix in one and not in the other. More share four groups. That was first so from five on, where a model tester found a miss.
+Up to 16 parameters are tried singly, since `due_at = ? AND created_at = ?` needs the suffix in one and not in the other. Beyond that, only the alternatives of one list share a trial. Groups of adjacent parameters came first, and a model tester found a miss in them. It also found that `nullif` executes no other instruction, so a trial counts `NULL` values.
 
 A write runs in a savepoint. Two traps have tests: its rollback aborts open queries if the transaction has changed the schema, and it leaves `last_insert_rowid()` and `changes()` changed.
 A difference must recur 12 times. A search of the statement for `random()` came first: it missed a view or a default with it, which refused 5 of 40 right statements, and hid `sum(at = ?), random()`. A trial reads the whole result, also if the caller then reads one row.

@@ -2,6 +2,7 @@ package database
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,13 @@ func TestComparisonOfSuffixedTimeWithTextOfSQLiteIsRefused(t *testing.T) {
 		"SELECT id FROM orders WHERE datetime(due_at) = ?",
 		"DELETE FROM orders WHERE created_at IN (?, ?, ?, ?, ?, ?, ?, ?, ?)",
 		"DELETE FROM orders WHERE created_at <> ?",
+		"UPDATE orders SET note = nullif(created_at, ?)",
+		"UPDATE orders SET note = nullif(?, created_at)",
+		"SELECT nullif(?, created_at) FROM orders",
+		"SELECT id FROM orders WHERE due_at = ? AND created_at IN (?" + strings.Repeat(", ?", 40) + ") AND due_at = ?",
+		"SELECT id FROM orders WHERE (due_at, created_at) IN ((?, ?)" + strings.Repeat(", (?, ?)", 40) + ")",
+		"SELECT id FROM orders WHERE (due_at, created_at) IN (VALUES (?, ?)" + strings.Repeat(", (?, ?)", 40) + ")",
+		"SELECT id FROM orders WHERE 0" + strings.Repeat(" OR due_at = ? AND created_at = ?", 20),
 		"UPDATE orders SET due_at = ?, note = 'changed' WHERE created_at = ? RETURNING id",
 		"UPDATE orders SET note = CASE created_at WHEN ? THEN 'first' ELSE 'later' END",
 		"INSERT INTO orders (created_at) VALUES (?)",
@@ -86,6 +94,22 @@ func TestSuffixedTimeThatMeetsNoTextOfSQLiteIsAccepted(t *testing.T) {
 		for range 20 {
 			assert.Equal(t, expected, scanValue[string](t, db, query, repeatArgument(query, testMidnight)...), query)
 		}
+	}
+}
+
+func TestTimeParametersOfOneListColumnShareTheirTrials(t *testing.T) {
+	for text, expectedGroupCount := range map[string]int{
+		"INSERT INTO events VALUES (?, 1, ?)" + strings.Repeat(", (?, abs(-1), ?)", 9): 2,
+		"SELECT 1 WHERE a = ? AND b IN (?" + strings.Repeat(", ?", 17) + ") AND c = ?": 3,
+		"SELECT 1 WHERE (a, b) IN ((?, ?)" + strings.Repeat(", (?, ?)", 9) + ")":       2,
+		"SELECT 1 WHERE a IN (?1" + strings.Repeat(", ?", 19) + ") AND b = ?1":         2,
+		"SELECT 1 WHERE 0" + strings.Repeat(" OR a = ?", 20):                           20,
+	} {
+		candidates := make([]timeParameter, 20)
+		for index := range candidates {
+			candidates[index].index = index
+		}
+		assert.Len(t, statement{text: text}.groupTimeParameters(candidates), expectedGroupCount, text)
 	}
 }
 

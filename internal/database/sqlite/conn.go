@@ -41,6 +41,8 @@ type Conn struct {
 	// ownedBuffers are freed after the files are closed.
 	ownedBuffers        []buffer
 	isPinned, isClosing bool
+	// writtenNullCount belongs to RunTrial.
+	writtenNullCount uint64
 }
 
 // Options configures Open.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"hash/fnv"
+	"unsafe"
 
+	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
 
@@ -18,6 +20,8 @@ var ErrOpenWrite = errors.New("the rows of another write are still open")
 type Trial struct {
 	// ErrorCode is zero unless the statement failed. StepCount counts the instructions of SQLite's virtual machine.
 	ErrorCode, RowCount, ChangeCount, StepCount uint64
+	// NullCount counts the NULL values in the rows that it has returned or written. It shows what nullif has decided.
+	NullCount uint64
 	// ColumnHashes has one hash of the values of each result column.
 	ColumnHashes []uint64
 }
@@ -37,7 +41,11 @@ func (s *Statement) RunTrial(ctx context.Context) (Trial, error) {
 	}
 	lastInsertID, changeCount, earlierSchemaChange := state.FlastRowid, state.FnChange, state.FmDbFlags&schemaChangeFlag
 	state.FmDbFlags &^= schemaChangeFlag // The rollback undoes no earlier change of the schema.
+	s.conn.writtenNullCount = 0
+	sqlite3.Xsqlite3_preupdate_hook(s.conn.tls, s.conn.handle, getFunctionAddress(countWrittenNulls), uintptr(unsafe.Pointer(s.conn)))
 	trial, err := s.describeExecution(ctx)
+	sqlite3.Xsqlite3_preupdate_hook(s.conn.tls, s.conn.handle, 0, 0)
+	trial.NullCount += s.conn.writtenNullCount
 	if s.conn.InTransaction() {
 		trial.ChangeCount = uint64(state.FnChange)
 		if rollbackErr := s.conn.runStatements("ROLLBACK TO trial", "RELEASE trial"); err == nil {
@@ -58,6 +66,9 @@ func (s *Statement) describeExecution(ctx context.Context) (trial Trial, _ error
 	for ; hasRow; hasRow, err = s.StepContext(ctx) {
 		trial.RowCount++
 		for index, earlierHash := range trial.ColumnHashes {
+			if sqlite3.Xsqlite3_column_type(s.conn.tls, s.handle, int32(index)) == sqlite3.SQLITE_NULL {
+				trial.NullCount++
+			}
 			hash.Reset()
 			_, _ = hash.Write(s.BorrowBytes(index)) // A hash returns no error.
 			trial.ColumnHashes[index] = earlierHash*31 + hash.Sum64()
@@ -69,6 +80,21 @@ func (s *Statement) describeExecution(ctx context.Context) (trial Trial, _ error
 		trial.ErrorCode, err = uint64(failure.ExtendedCode), nil
 	}
 	return trial, err
+}
+
+// countWrittenNulls is a pre-update hook.
+func countWrittenNulls(tls *libc.TLS, address, handle uintptr, operation int32, _, _ uintptr, _, _ int64) {
+	if operation == sqlite3.SQLITE_DELETE {
+		return
+	}
+	value := tls.Alloc(wordBytes)
+	defer tls.Free(wordBytes)
+	for index := range sqlite3.Xsqlite3_preupdate_count(tls, handle) {
+		if sqlite3.Xsqlite3_preupdate_new(tls, handle, index, value) == sqlite3.SQLITE_OK &&
+			sqlite3.Xsqlite3_value_type(tls, *getPointer[uintptr](value)) == sqlite3.SQLITE_NULL {
+			getPointer[Conn](address).writtenNullCount++
+		}
+	}
 }
 
 func (c *Conn) runStatements(texts ...string) error {
