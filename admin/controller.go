@@ -27,8 +27,8 @@ func (c controller) CancelCalls(ctx context.Context, request adminapi.CancelRequ
 	}
 	results := make([]adminapi.CancelResult, len(request.CallIDs))
 	cancelIDs := make([]callkernel.CancelID, len(request.CallIDs))
-	ctx = base.AllowUnconfirmedStatus(ctx) // A cancel never waits for the callee.
-	if err := c.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+	// A cancel never waits for the callee.
+	if err := c.kernel.Update(base.AllowUnconfirmedStatus(ctx), func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		for index := 0; index < len(results) && err == nil; index++ {
 			results[index], cancelIDs[index], err = c.cancelCall(ctx, tx, request.CallIDs[index])
 		}
@@ -65,22 +65,33 @@ func (c controller) cancelCall(ctx context.Context, tx *callkernel.Tx, id base.C
 	return result, cancelID, err
 }
 
-// waitForOutcome leaves result unchanged if the outcome is still unknown after wait. That of an
+// waitForOutcome leaves the state and outcome of result unchanged if the outcome is still unknown after wait. That of an
 // unbound call is known at once, so it is reported even without a wait.
 func (c controller) waitForOutcome(ctx context.Context, id base.CancelID, wait time.Duration, result *adminapi.CancelResult) {
-	if status, _ := c.kernel.GetStatus(ctx, id.CallID); !status.State.IsFinal() {
+	waitCtx := ctx
+	if status, _ := c.kernel.GetStatus(base.AllowUnconfirmedStatus(ctx), id.CallID); !status.State.IsFinal() {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, wait)
+		waitCtx, cancel = context.WithTimeout(ctx, wait)
 		defer cancel()
 	}
-	outcome, err := c.kernel.WaitCancel(ctx, id)
+	outcome, err := c.kernel.WaitCancel(waitCtx, id)
 	if err != nil {
+		result.Unconfirmed = result.State == base.StatePending && !c.isStatusConfirmed(ctx, id.CallID)
 		return
 	}
 	result.State, result.Outcome = outcome.State, adminapi.CancelAlreadyFinished
 	if outcome.Stopped {
 		result.Outcome = adminapi.CancelStopped
 	}
+}
+
+// isStatusConfirmed reports whether a status read, which waits while the call id is unconfirmed, returns promptly.
+func (c controller) isStatusConfirmed(ctx context.Context, id base.CallID) bool {
+	const confirmationTimeout = 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	_, err := c.kernel.GetStatus(ctx, id)
+	return err == nil
 }
 
 func (c controller) Drain(ctx context.Context, request adminapi.DrainRequest) (adminapi.DrainResult, error) {

@@ -148,7 +148,11 @@ func (f *cancelFlags) printResults(s *session, results []adminapi.CancelResult) 
 				if !result.Redrive.IsZero() {
 					name += " re-driven as " + result.Redrive.String()
 				}
-				p.printRow(name, result.Method, result.Instance, result.State, result.Outcome)
+				state := result.State.String()
+				if result.Unconfirmed {
+					state += " (unconfirmed)"
+				}
+				p.printRow(name, result.Method, result.Instance, state, result.Outcome)
 			}
 		}
 		if len(results) > defaultListLimit {

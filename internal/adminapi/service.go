@@ -75,6 +75,8 @@ type CancelResult struct {
 	Redrive base.CallID   `json:"redrive,omitzero"`
 	State   base.State    `json:"state"`
 	Outcome CancelOutcome `json:"outcome"`
+	// Unconfirmed says that the application may already have the outcome of the call, although State is pending.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 }
 
 // DrainRequest starts a drain, or ends it with Undo.
