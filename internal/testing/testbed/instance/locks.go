@@ -19,8 +19,6 @@ import (
 const (
 	initRetryDelay   = 50 * time.Millisecond
 	lockPollInterval = 250 * time.Millisecond
-	// spareLockDelay is how long after it has learned the service's id a node without a replica takes the service as formed.
-	spareLockDelay = 10 * time.Second
 )
 
 // DeriveServiceID returns the id that init gives service. It follows from the seed, so that each host can write the lock.
@@ -60,18 +58,14 @@ func (n *node) initService(ctx context.Context, opened deployment.Initializer) e
 func (n *node) waitForFirstLock(ctx context.Context, opened deployment.Initializer) error {
 	path := n.manifest.Layout.DirectoryFile()
 	first, _ := n.manifest.GetNode(n.manifest.SelectNodes([]string{n.Service})[0])
-	for timeWithID := time.Duration(0); ctx.Err() == nil; process.Sleep(ctx, lockPollInterval) {
+	for ; ctx.Err() == nil; process.Sleep(ctx, lockPollInterval) {
 		if lock, err := directory.LoadLock(path, n.Service); err != nil || lock != nil {
 			return err
 		}
 		if first.HostIndex == n.manifest.HostIndex {
 			continue
 		}
-		stats := getNodeStats(ctx, opened)
-		if stats.Membership.Deployment != "" {
-			timeWithID += lockPollInterval
-		}
-		if timeWithID >= spareLockDelay || slices.ContainsFunc(stats.Replicas, func(replica callkernel.ReplicaStats) bool { return replica.Leader != "" }) {
+		if n.hasCreatedInstances(getNodeStats(ctx, opened)) {
 			snapshot, err := directory.Load(path)
 			if err != nil {
 				return err
@@ -80,6 +74,14 @@ func (n *node) waitForFirstLock(ctx context.Context, opened deployment.Initializ
 		}
 	}
 	return ctx.Err()
+}
+
+// hasCreatedInstances reports whether the node has done its part of init. It never creates an instance that its lock lists.
+func (n *node) hasCreatedInstances(stats callkernel.NodeStats) bool {
+	hasOwnGroup := slices.ContainsFunc(stats.Replicas, func(replica callkernel.ReplicaStats) bool {
+		return replica.Instance == n.Name && replica.Leader != ""
+	})
+	return stats.Membership.Formed && (hasOwnGroup || n.manifest.GetService(n.Service).Nodes > 0)
 }
 
 func getNodeStats(ctx context.Context, opened deployment.Initializer) callkernel.NodeStats {
