@@ -20,6 +20,8 @@ const (
 	regionBytes      = 64 * trackedPageBytes
 	// slicePageCount is the number of written pages that the disk gets at once. A write of the log waits for at most one slice.
 	slicePageCount = 64
+	// maxSliceCount enlarges the slices of a large write, whose sync would otherwise be bound by the disk's latency.
+	maxSliceCount = 64
 	// backgroundPageCount is the number of written pages from which writeback starts without a Sync, which it keeps short. Until then,
 	// adjacent and repeated writes merge into fewer requests.
 	backgroundPageCount = 2048
@@ -92,15 +94,15 @@ func (f *writebackFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 // takeWrittenPages also cancels a scheduled writeback.
-func (f *writebackFile) takeWrittenPages() (pagesByRegion map[int64]uint64) {
+func (f *writebackFile) takeWrittenPages() (pagesByRegion map[int64]uint64, pageCount int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.timer != nil {
 		f.timer.Stop()
 	}
-	pagesByRegion = f.pagesByRegion
+	pagesByRegion, pageCount = f.pagesByRegion, f.pageCount
 	f.pagesByRegion, f.pageCount, f.timer = map[int64]uint64{}, 0, nil
-	return pagesByRegion
+	return pagesByRegion, pageCount
 }
 
 func (f *writebackFile) writeBackInBackground() {
@@ -109,16 +111,16 @@ func (f *writebackFile) writeBackInBackground() {
 	f.writeBackLocked()
 }
 
-// writeBackLocked leaves fewer than slicePageCount pages to the next Sync.
+// writeBackLocked leaves less than one slice to the next Sync.
 func (f *writebackFile) writeBackLocked() {
-	pagesByRegion := f.takeWrittenPages()
+	pagesByRegion, totalPageCount := f.takeWrittenPages()
 	var start int64
-	pageCount := 0
+	pageCount, minPageCount := 0, max(slicePageCount, totalPageCount/maxSliceCount)
 	for _, region := range slices.Sorted(maps.Keys(pagesByRegion)) {
 		if pageCount == 0 {
 			start = region * regionBytes
 		}
-		if pageCount += bits.OnesCount64(pagesByRegion[region]); pageCount >= slicePageCount && f.writebackErr == nil {
+		if pageCount += bits.OnesCount64(pagesByRegion[region]); pageCount >= minPageCount && f.writebackErr == nil {
 			f.writebackErr, pageCount = f.syncRange(start, (region+1)*regionBytes-start), 0
 		}
 	}

@@ -47,6 +47,16 @@ func TestSyncWritesBackSlicesOfEqualPageCount(t *testing.T) {
 	require.NoError(t, file.Close())
 }
 
+func TestSyncOfLargeWriteHasBoundedSliceCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, ranges := createWritebackFile(t)
+		writePages(t, file, 0, 2*maxSliceCount*slicePageCount)
+		require.NoError(t, file.Sync())
+		require.Len(t, *ranges, maxSliceCount)
+		require.NoError(t, file.Close())
+	})
+}
+
 func TestWritebackFileCountsDistinctPages(t *testing.T) {
 	file, _ := createWritebackFile(t)
 	for _, write := range []struct{ offset, size, expectedPageCount int }{
