@@ -43,6 +43,11 @@ Frames of calls and statuses cause a third of the wake-ups. I moved their socket
 
 With several processors, each reader that the poll resumes wakes a thread, which costs what the saved wake-up did. At 2,500 calls a second and 16 ms, the p99 was 59 to 63 ms against 70, within the noise. Rejected.
 
+## Postponing the writer's alarm
+
+The writer's alarm is never postponed, and the timer of early results fires every 50 ms while calls are open. I moved both back at each commit. At 150 calls a second per core, steps per call fell
+from 2.86 to 2.56 and context switches from 38.1 to 37.4, as medians of seven alternating rounds. At 2,500 the CPU was 382 against 383 µs. It would also clear old marks up to 250 ms later. Not kept.
+
 ## Not built
 
 - **Smaller frames on the path of `Wait`.** A new goroutine of the benchmark needs 4.5 KB, of which 1.7 are the benchmark's own, and so grows its stack once: 2.4%. A service's goroutines are deeper anyway.
