@@ -51,6 +51,17 @@ It costs at most 0.5% of a core on the nodes involved. A process that uses three
 - A failed transfer blocks that node for 20 s, doubling. Kept per term, the count was lost whenever the late successor started an election. Applied to a slow leader's own failures, it probably caused moves of 17 and 27 s at 200 kbit/s.
 - A healthy leader hands over only to the first choice, and nobody takes an instance while the first lock spreads. The start of `fleet` had about 700 such transfers, often three per instance.
 
+## On 100 saturated hosts
+
+Two runs of `fleet` without faults had 56 and 51 moves under load, and the second a p99 of 17.6 s. The logs show:
+
+- **A node took 12 to 47 s from its verdict to the transfer.** Its engine stopped only then, probably because the handover waited behind the writer's queue. A slow node now abandons the kernel after 3 s.
+- **The verdict came up to 40 s after the load began.** One likely cause: a leader that commits every 12 s had no active group. That window now grows with the waits for a CPU, up to 10 s.
+- **Open:** the handshakes of the start, 55 s before any load, caused dozens of departures, which spent holds and budget. An instance that saturates any host moved twice, and then stayed because all its nodes were held.
+  A node whose host recovered because it had left got its instance back after the hold. Starved nodes are often described as pausing.
+
+**Neither change has run on those hosts.**
+
 ## Committing without the leader's disk
 
 Not built. SQLite's commit would precede the leader's log, so after a crash the database could be ahead of it, which recovery and the restart proof exclude. The WAL and its checkpoints use the same disk.
@@ -65,7 +76,7 @@ The gain is the 3 to 6 s until the instance has moved.
 | Ranking followers by their index and latest response | Their [measured delay](replication-shipping.md#the-fastest-follower) |
 
 The detector of a stalled log stays, because a failover after 1.2 s cannot wait for a verdict. So do the timeouts of a hung kernel, which are about one instance, and the backoffs of moves, which existing tests fix.
-The score itself and the transfer's backoff are new. The product grew by about 750 lines, including the budget.
+The score itself and the transfer's backoff are new. The product grew by about 700 lines, including the budget.
 
 ## A fragile test
 

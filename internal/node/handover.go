@@ -3,12 +3,16 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // A planned move first gives the running attempts Limits.ShutdownGracePeriod to return. The kernel starts no further attempt
 // meanwhile, but serves everything else. A move that a fault causes does not wait.
+
+// slowHandOverTimeout bounds the wait of a slow node for the final commit, which follows all work that its writer has queued.
+const slowHandOverTimeout = 3 * time.Second
 
 // gracePhase is the progress of that wait.
 type gracePhase int
@@ -25,12 +29,18 @@ func (n *Node) advanceHandOver(running *instance, cause error) {
 	running.handOverCause = cause
 	switch current := running.engine; {
 	case running.grace == graceEnded || !running.isStarted || !n.isMovePlanned(running, n.statuses[running.name]):
-		running.isStopping, running.grace = true, graceEnded
+		running.isStopping, running.grace, running.stopRequestTime = true, graceEnded, n.getTime()
 		current.HandOver(cause)
 	case running.grace == graceNotBegun:
 		running.grace = graceRunning
 		current.FinishAttempts(func() { n.update(func() { running.grace, running.graceEndTime = graceEnded, n.getTime() }) })
 	}
+}
+
+// isHandOverOverdue reports whether the successor should take running over without that commit, as after a failover.
+func (n *Node) isHandOverOverdue(running *instance) bool {
+	return running.stopRequestTime != 0 && n.getTime()-running.stopRequestTime > slowHandOverTimeout &&
+		n.health.slowScore.IsSlow && n.health.report.Penalty > 0
 }
 
 // isMovePlanned reports whether the node could serve running well for the grace period.

@@ -177,11 +177,12 @@ func (n *Node) hasCurrentScore(p *peer) bool {
 // Without such a group it returns 0.
 func (n *Node) computeReferenceScore() time.Duration {
 	var references, scores []time.Duration
+	activeTimeout := min(slownessTimeout+10*n.health.CPUQueueing, n.limits.DemotionTimeout) // A starved leader commits rarely.
 	for _, g := range n.groups {
 		if g.commitIndex != g.tickCommitIndex {
 			g.activeAt, g.tickCommitIndex = n.clock, g.commitIndex
 		}
-		if n.clock-g.activeAt >= slownessTimeout {
+		if n.clock-g.activeAt >= activeTimeout {
 			continue
 		}
 		scores = scores[:0]

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -72,6 +73,22 @@ func TestInstanceThatSaturatesItsNodeStays(t *testing.T) {
 		preferred.InstanceCores = 1
 		defer newSlowLinkFault(200 * time.Millisecond).inject(preferred)()
 		return errors.Join(f.checkServiceFor(30*time.Second, 2*time.Second, 0), checkProblem(preferred, "their own work saturates its cores"))
+	})
+}
+
+// A transaction of 9 s stands for the queue of a starved writer, behind which the handover waits.
+func TestSlowNodeDoesNotWaitForItsWriter(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred, old := f.findPreferredMachine(), f.findActivation(soleInstance)
+		defer newSlowLinkFault(200 * time.Millisecond).inject(preferred)()
+		f.callAllInstancesFor(2500 * time.Millisecond)
+		old.process.Go(func() {
+			_ = old.kernel.Update(old.ctx, func(context.Context, *callkernel.Tx) error { // The instance moves meanwhile.
+				return f.SleepContext(old.process.Context(), 9*time.Second)
+			})
+		})
+		f.Sleep(100 * time.Millisecond)
+		return f.callInstance(soleInstance, 6*time.Second)
 	})
 }
 
