@@ -99,15 +99,11 @@ func (p *readerPool) release(ticket *snapshotTicket, conn *connection) {
 	if conn != nil && conn.GetCacheBytes() >= readerCacheBytes {
 		_ = conn.ClearCache() // The pages stay valid if that fails.
 	}
+	if conn != nil && !p.addIdleConnection(conn) {
+		_ = conn.close() // It has nothing to lose. The last connection of a closed database checkpoints, so the mutex must be free.
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch {
-	case conn == nil:
-	case p.isClosed || len(p.idle) == readerSlotCount || conn.InTransaction():
-		_ = conn.close() // A read-only connection has nothing to lose.
-	default:
-		p.idle = append(p.idle, conn)
-	}
 	p.releaseTicketLocked(ticket)
 	if p.activeCount == 0 && p.isPaused {
 		p.resumeAlarm.Reset(p.drainedDuration)
@@ -116,6 +112,15 @@ func (p *readerPool) release(ticket *snapshotTicket, conn *connection) {
 		p.wasPauseExtended = true // A nested query of another database can have started just now.
 		p.resumeAlarm.Reset(pauseTimeout)
 	}
+}
+
+func (p *readerPool) addIdleConnection(conn *connection) (isAdded bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isAdded = !p.isClosed && len(p.idle) < readerSlotCount && !conn.InTransaction(); isAdded {
+		p.idle = append(p.idle, conn)
+	}
+	return isAdded
 }
 
 // pause delays new snapshots until resume or a timeout, if any snapshot is running. It reports whether a pause has begun.
