@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/gofrs/flock"
+
+	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // FileMode keeps payloads private.
@@ -102,10 +104,16 @@ func (f hookedFile) Sync() error {
 	return f.File.Sync()
 }
 
-type systemFileSystem struct{ hooks FileHooks }
+type systemFileSystem struct {
+	hooks FileHooks
+	// space keeps the periodic GetFreeBytes of a node from waking the runtime's monitor thread.
+	space *rawio.SpaceReader
+}
 
 // NewSystemFileSystem returns the operating system's files, with hooks applied to each.
-func NewSystemFileSystem(hooks FileHooks) FileSystem { return systemFileSystem{hooks} }
+func NewSystemFileSystem(hooks FileHooks) FileSystem {
+	return systemFileSystem{hooks: hooks, space: new(rawio.SpaceReader)}
+}
 
 func (s systemFileSystem) OpenFile(path string) (File, error) {
 	return s.openWithFlags(path, os.O_RDWR)

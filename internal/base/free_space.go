@@ -9,9 +9,9 @@ import (
 // metadataReserveBlocks is the most that ext4 counts as free but withholds even from root (reserved_clusters).
 const metadataReserveBlocks = 4096
 
-func (systemFileSystem) GetFreeBytes(directory string) int64 {
+func (s systemFileSystem) GetFreeBytes(directory string) int64 {
 	var status syscall.Statfs_t
-	if syscall.Statfs(directory, &status) != nil || status.Blocks == 0 {
+	if s.space.ReadStatus(directory, &status) != nil || status.Blocks == 0 {
 		return math.MaxInt64
 	}
 	return countFreeBytes(&status, os.Geteuid() == 0 && isRootMapped())

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 const (
@@ -31,7 +33,7 @@ var extensionZeros [extensionBytes]byte
 //
 // A page fault can wait for the disk without releasing its processor, and reports a full disk as SIGBUS. So an ordinary
 // system call first makes the pages writable. Whatever fails on that path is repeated as an ordinary write, which
-// returns the error.
+// returns the error. A read uses the mapping if its pages are in memory.
 type mappedFile struct {
 	systemFile
 	syncs *SyncTracker
@@ -58,6 +60,23 @@ func OpenMappedFile(path string, hooks FileHooks, syncs *SyncTracker) (File, err
 	}
 	mapping, _ := unix.Mmap(int(file.Fd()), 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) // It is optional.
 	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, syncs: syncs, mapping: mapping}, path), nil
+}
+
+func (f *mappedFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.tryMappedRead(data, offset) {
+		return len(data), nil
+	}
+	return f.systemFile.ReadAt(data, offset)
+}
+
+func (f *mappedFile) tryMappedRead(data []byte, offset int64) (isRead bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	end := offset + int64(len(data))
+	if offset < 0 || end > min(f.writableEnd, int64(len(f.mapping))) {
+		return false
+	}
+	return rawio.IsResident(f.mapping[offset-offset%int64(os.Getpagesize()):end]) && copyMapped(data, f.mapping[offset:end])
 }
 
 func (f *mappedFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -88,7 +107,7 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 	if !isWritable && f.writeCount < minWriteCount {
 		return false
 	}
-	if isWritten = (isWritable || f.makeWritable(offset, end)) && copyToMapping(f.mapping[offset:end], data); !isWritten {
+	if isWritten = (isWritable || f.makeWritable(offset, end)) && copyMapped(f.mapping[offset:end], data); !isWritten {
 		f.writableEnd, f.writeCount = 0, 0
 	}
 	return isWritten
@@ -121,8 +140,8 @@ func (f *mappedFile) extendFile(minSize int64) error {
 	return err
 }
 
-// copyToMapping reports false after SIGBUS, which remains possible after writeback or another program's truncation.
-func copyToMapping(target, data []byte) (isCopied bool) {
+// copyMapped reports false after SIGBUS, which remains possible after writeback or another program's truncation.
+func copyMapped(target, data []byte) (isCopied bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The setting belongs to this goroutine.
 	defer func() { isCopied = recover() == nil }()
 	copy(target, data)

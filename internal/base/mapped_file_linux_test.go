@@ -2,6 +2,7 @@ package base
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -67,7 +68,7 @@ func TestMappedFileRepeatsWriteAfterBusError(t *testing.T) {
 	file, path := openTestMappedFile(t)
 	startMappedWrites(t, file)
 	require.NoError(t, os.Truncate(path, 0))
-	require.False(t, copyToMapping(file.mapping, []byte("lost")))
+	require.False(t, copyMapped(file.mapping, []byte("lost")))
 	_, err := file.WriteAt([]byte("stored"), 0)
 	require.NoError(t, err)
 	actual, err := os.ReadFile(path)
@@ -108,4 +109,34 @@ func TestMappedFileExtensionKeepsContent(t *testing.T) {
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(append(expected, make([]byte, 2*extensionBytes-100)...), actual))
+}
+
+func TestMappedFileReadsWhatOrdinaryWritesHaveStored(t *testing.T) {
+	file, _ := openTestMappedFile(t)
+	startMappedWrites(t, file)
+	expected := []byte("ordinary write")
+	_, err := file.systemFile.WriteAt(expected, 4090)
+	require.NoError(t, err)
+	actual := make([]byte, len(expected))
+	require.True(t, file.tryMappedRead(actual, 4090))
+	require.Equal(t, expected, actual)
+}
+
+func TestMappedFileReadEndsAtEndOfFile(t *testing.T) {
+	for name, c := range map[string]struct {
+		truncate func(*mappedFile, int64) error
+		size     int64
+	}{
+		"own truncation":               {(*mappedFile).Truncate, 5},
+		"another program's truncation": {func(f *mappedFile, size int64) error { return f.systemFile.Truncate(size) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file, _ := openTestMappedFile(t)
+			startMappedWrites(t, file)
+			require.NoError(t, c.truncate(file, c.size))
+			length, err := file.ReadAt(make([]byte, 10), 0)
+			require.ErrorIs(t, err, io.EOF)
+			require.EqualValues(t, c.size, length)
+		})
+	}
 }
