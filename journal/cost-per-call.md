@@ -70,3 +70,21 @@ from 2.86 to 2.56 and context switches from 38.1 to 37.4, as medians of seven al
 | The same at 4,500 calls a second | 205 | 0.084 | 58 |
 
 That is far less than the factor of two that an earlier prototype had shown with its idle cores kept spinning. The manifests set `GOMAXPROCS`, the only one that a pod can.
+
+## Together
+
+With [waits from memory](waits-from-memory.md), [the file checks](file-checks.md), [pacing](commit-pacing.md), early results and the writeback in slices, before any change to the log. Each cell has three alternating runs.
+
+| | b445def9 | After | Machine |
+|---|---|---|---|
+| `capacity`, calls a second per core | 509; 656; 502 | 1,843; 1,486; 1,189 | Four cores of a quiet one, while the scenarios below ran on 24 others, on tmpfs |
+| Its p99 at 336 a second per core, ms | 63; 41; 64 | 22; 23; 25 | |
+| `backlog`: seconds to drain | 17.9; 16.1; 17.8 | 16.5; 16.5; 16.4 | |
+| `failover`, 30 s: p99 of all calls, ms | 152; 141; 112 | 116; 86; 104 | |
+| `cancel-race`, 25 s: p99 of all calls, ms | 71; 57; 53 | 71; 73; 72 | |
+| `retention`, 20 s: calls a second | 19,960; 19,966; 19,448 | 19,969; 19,935; 19,925 | |
+| `sparse --instances 15`, CPU µs per call | 2,996; 2,965; 2,917 | 2,371; 2,040; 1,720 | Four cores of a shared one |
+| `latency`, p50 in ms | 1.97; 1.70; 2.02 | 1.10; 1.28; 1.33 | |
+| `dense`, thousand calls a second | 36.9; 34.4; 37.5 | 38.1; 39.0; 49.9 | |
+
+The first six rows preceded the bound of 17 ms. `cancel-race` has a worse p99 in two pairs, with a lower p50 and CPU time in all; the cause was not examined.
