@@ -14,6 +14,14 @@ three cores, with tmpfs. The bursts saturate those cores. Each is one run unless
 | 400,000 cancels at three nodes: duration; largest RSS; fresh p99 | 155 s; 4,728 MiB; 54 s | 59 s; 1,451 MiB; 1.2 s |
 | 100,000 parents that end within 20 s: duration; largest RSS; fresh p99 | Over 37 s; 1,303 MiB; 34 s | 52 s; 845 MiB; 0.30 s |
 
+`BenchmarkBursts` has all six nodes and the clients in one process, whose memory it reports. One run on the same three cores:
+
+| Burst | Duration, s | CPU, s | Peak RSS, MiB | Fresh call p99, ms | Fresh cancel p99, ms |
+|---|---|---|---|---|---|
+| 400,000 cancels at nodes, with a goroutine each | 66 | 150 | 4,210 | 1,966 | 3,015 |
+| The same in transactions of 100 | 40 | 63 | 943 | 85 | 176 |
+| 100,000 parents | 32 | 76 | 1,738 | 307 | 406 |
+
 ## The writer shares time
 
 Methods took turns per job, so a fast one got one job per slow job.
@@ -31,7 +39,8 @@ The same fault had four more forms, which `internal/testing/fairness` found or c
 - **Commit functions of long handlers** shared one FIFO queue, and its delay throttled every method, paused every connection and held every timer: a short call took 9.2 s
   beside 500 of 20 ms. That delay now counts only for the admission and the attempt timeouts of its own method, which gives 169 ms.
 - **Result hooks** commit with the final state, so one frame could occupy the writer for as long as its hooks took. Running them later would break that promise, so the status is delayed instead.
-- **Calls that expire together** ran all their hooks in one transaction: 10 s for 500. A batch now expires only as many as their hooks' expected 10 ms allow, which gives 85 ms.
+- **Calls that expire together** ran all their hooks in one transaction: 10 s for 500. A batch now expires only as many as their hooks' expected 10 ms allow,
+  and two while the hook is unmeasured. Assuming 0.5 ms for that let the first batch run 20 hooks. Over 20 seeds, the slowest probe takes 132 to 311 ms.
 - **Notices of attempts and `GetStats`** waited behind all earlier `Update`s, because a shutdown has to.
 
 Handshakes have their own class. Frames mix calls and results, so there is no class for results; they are applied before any handler of their batch runs.

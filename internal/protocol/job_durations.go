@@ -18,8 +18,13 @@ const maxAdvanceHookDuration = 10 * time.Millisecond
 
 // noteFinishedCall queues the result hook of c for NextResultJob.
 func (m *Machine) noteFinishedCall(c *call) {
-	if m.transaction.finishedCalls.push(c); c.task.method.has(ResultHook) {
-		m.scheduler.advanceHookDuration += c.task.method.resultHookEstimate.GetDuration()
+	m.transaction.finishedCalls.push(c)
+	switch target := c.task.method; {
+	case !target.has(ResultHook):
+	case target.resultHookRunCount < len(target.resultHookEstimate): // Its duration is unknown.
+		m.scheduler.advanceHookDuration += maxAdvanceHookDuration / 2
+	default:
+		m.scheduler.advanceHookDuration += target.resultHookEstimate.GetDuration()
 	}
 }
 
@@ -37,6 +42,7 @@ func (m *Machine) EstimateNextJob() time.Duration { return m.scheduler.EstimateN
 // RecordResultJob takes the duration of a job from NextResultJob.
 func (*Machine) RecordResultJob(job Job, duration time.Duration) {
 	job.task.method.resultHookEstimate.Record(duration)
+	job.task.method.resultHookRunCount++
 }
 
 // StatusCost describes the work that a status would cause.
@@ -60,10 +66,10 @@ func (m *Machine) EstimateStatus(conn base.Conn, status *wire.Status) (cost Stat
 	if c == nil && s.channel.evicted.Get().Calls > 0 && status.Sequence <= s.channel.LastSequence {
 		return StatusCost{IsEvicted: true}
 	}
-	if c == nil || !status.State.IsFinal() || status.Rejected || !isExpectedStatus(s.channel, c, status) {
+	if c == nil || !status.State.IsFinal() || !isExpectedStatus(s.channel, c, status) {
 		return cost
 	}
-	if c.task.method.has(ResultHook) {
+	if c.task.method.has(ResultHook) { // A rejection finishes a call that has expired.
 		cost.HookDuration = c.task.method.resultHookEstimate.GetDuration()
 	}
 	cost.Method, cost.IsLongCall = c.Method, c.State == base.StateRunning && !c.IsCancelRequested()

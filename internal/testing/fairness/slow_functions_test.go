@@ -96,6 +96,7 @@ func TestSlowResultHooksDelayNoOtherMethod(t *testing.T) {
 		},
 		resultHooks: []callkernel.AnyMethod{slow},
 		run: func(p *platform) {
+			clear(hookCounts)
 			p.probeDuringBurst(p.follower, func(ctx context.Context, node *callkernel.Node, index int) error {
 				if _, err := slow.SubmitAndWait(ctx, node, p.newKey(), index); err != nil {
 					return err
@@ -155,6 +156,7 @@ func TestSlowTimerHooksDelayNoCall(t *testing.T) {
 			})
 		},
 		run: func(p *platform) {
+			firedCount = 0
 			p.probeDuringBurst(p.findNode(p.caller, true), func(ctx context.Context, node *callkernel.Node, index int) error {
 				err := node.ListKernels()[0].Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
 					_, err := reminder.Set(ctx, tx, time.Second, index)
