@@ -28,6 +28,21 @@ in its groups that commit or read. The node judges itself, and reports the resul
 | One pause moves nothing for long. A second within 16 s is a fault | A hold after each failover: `TestInstanceStaysWithTheNodeThatReplacedItsSilentLeader` requires the return after each of eight pauses, 19 s apart. So pauses that rare still fail over each time |
 | The first hold is 30 s | 15 s: 200 kbit/s suffices for a follower, so the instance returned after 25 s and left again |
 
+## Results
+
+The same scripts on four shared cores, often five at once, over the commits of this change. Times run from the fault until another node runs the instance.
+
+| Fault | Result |
+|---|---|
+| Syncs of 200 ms | 6.8; 3.6; 6.7; 7.4; 6.1 s |
+| A round trip of 200 ms | 4.7 s, and once 15.6 s before the change to the peers' probes |
+| 200 kbit/s, in the final version | 11.4; 9.5; 5.8; 5.8; 6.6 s. The verdict takes 4 to 6 s, and the transfer crosses the full link. In the slowest run its first attempt timed out |
+| 1.5% of a core | 3.6; 4.1; 3.6 s, without a return in 80 s |
+| Paused for 3 s of every 6 s | 2 failovers in 40 s |
+| The preferred node's syncs take 450 ms | No handover in 40 s, in five runs |
+| `gray-failures`, one run | At most 4.5 s on a slow node, 5 failovers and their 5 returns |
+| `overload-replicated`, one run | No move |
+
 ## CPU needed a probe
 
 I expected the lateness of ticks to suffice. It finds a starved leader in 4 s. But once that node runs nothing, the scheduler serves its short wake-ups at once: the instance returned three times in 80 s,
