@@ -43,6 +43,8 @@ The same fault had four more forms, which `internal/testing/fairness` found or c
   and two while the hook is unmeasured. Assuming 0.5 ms for that let the first batch run 20 hooks. Over 20 seeds, the slowest probe takes 132 to 311 ms.
 - **Notices of attempts and `GetStats`** waited behind all earlier `Update`s, because a shutdown has to.
 
+At 3,024 calls/s, a call cost 839 to 865 µs of CPU before time sharing and parked waits, and 824 to 849 µs with them, in three alternating runs.
+
 Handshakes have their own class. Frames mix calls and results, so there is no class for results; they are applied before any handler of their batch runs.
 
 ## Waits
