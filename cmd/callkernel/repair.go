@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -61,6 +62,9 @@ func (s *session) repairInstances(ctx context.Context, scriptPath string, option
 	if err := s.checkServiceSelection(); err != nil {
 		return err
 	}
+	if info, err := os.Stat(options.copyDirectory); err == nil && !info.IsDir() {
+		return newExitError(exitUsage, `--from %q is a file; pass the directory that "restore --to" or "backup" has written`, options.copyDirectory)
+	}
 	if options.Script, err = s.readSQL(scriptPath); err != nil {
 		return err
 	}
@@ -114,5 +118,8 @@ func printRepair(p *printer, replies []repairReply, isDryRun bool) {
 			outcomeCounts[adminapi.RepairDryRun], earlierCount, longestDuration.Round(time.Millisecond))
 	} else {
 		p.printLine("Applied the script to %d of %d instances; %d already had it.", outcomeCounts[adminapi.RepairApplied], len(replies), earlierCount)
+		if failedCount := len(adminapi.ListFailures(replies)); failedCount > 0 {
+			p.printLine("%d instances have not confirmed it, and may have committed it.", failedCount)
+		}
 	}
 }

@@ -7,14 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"text/tabwriter"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -67,6 +70,7 @@ func TestRepairReturnsDeletedRowsUnderLoad(t *testing.T) {
 	output := d.runCLI(0, append(args, "--dry-run")...).stdout
 	assert.Regexp(t, `total +- +accounts +20 +0 +0\ntotal +- +entries +20 +0 +0\npayments.0: created index by_account\n`, output)
 	assert.Zero(t, d.sumOverInstances(countQuery))
+	assert.Contains(t, d.runCLI(exitUsage, "repair", "-s", "payments", "--yes", "--from", d.getPath("directory.yaml"), "-").stderr, "is a file")
 	assert.Contains(t, d.runCLI(0, append(args, "--yes")...).stdout, "Applied the script to 2 of 2 instances")
 	assert.Equal(t, 20, d.sumOverInstances(countQuery))
 	loadCount := stopLoad()
@@ -189,4 +193,12 @@ func TestRepairRefusesAForeignOrDamagedCopy(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	assert.Contains(t, d.runCLI(exitUsage, d.buildRepairArgs(bonusScript, "--yes")...).stderr, "does not exist")
 	assert.Equal(t, 200, d.sumOverInstances("SELECT sum(balance) FROM accounts"))
+}
+
+func TestRepairSummaryCountsInstancesWithoutAnAnswer(t *testing.T) {
+	var output strings.Builder
+	p := &printer{tabwriter.NewWriter(&output, 0, 0, 1, ' ', 0)}
+	printRepair(p, []repairReply{{Instance: "payments.0", Error: &base.Error{Code: base.CodeDeadlineExceeded}}}, false)
+	require.NoError(t, p.writer.Flush())
+	assert.Contains(t, output.String(), "1 instances have not confirmed it, and may have committed it.")
 }
