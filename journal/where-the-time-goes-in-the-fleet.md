@@ -58,3 +58,28 @@ Both runs held the rate, with 0 violations and 0 unfinished calls, of 2,846,540 
 
 The health score, standby links and the commit pacer were tuned on one machine, where no host is 94% busy with a tunnel. Does the score move work off the slowest host there,
 without moves that feed on each other, and what do the cheaper commits give? That needs the same 100 hosts and the same three runs.
+
+## Result of the second run
+
+Other hosts, with a slower tail: their floor had 65 and 565 ms. The new code is 02325314, and the old code de3bb0be on the same hosts. One run each, all with 0 violations.
+
+| | Old, no faults | New, no faults | New, faults |
+|---|---|---|---|
+| p50 and p99 of all calls, ms | 430; 36,176 | 352; 17,564 | 406; 59,245 |
+| Unfinished calls | 1,324 | 0 | 2 |
+| Typical call: caller's commit; callee's; final, ms | 147; 121; 137 | 122; 95; 112 | 143; 122; 124 |
+| The slowest 1%, the same, in s | 18; 28; 6 | 21; 7; 2 | 78; 14; 5 |
+| Median call of a host: half of the hosts; 90%; the last, ms | 394; 777; 60,599 | 311; 631; 6,220 | 367; 595; 6,243 |
+| CPU per call, µs; packets per call | 2,297; 10.1 | 1,924; 8.1 | 1,472; 5.9 |
+| Idle; stolen | 5%; 19% | 5%; 18% | |
+| Connections per node | | 174 | 182 |
+| Moves; failovers | 163 | 51 | 267; 66 |
+
+The targets are far away: a p99 of 1.5 times the floor's without faults, and of 2 s with them, and at most two moves per failover.
+
+- **A call costs 16% less, and the hosts are as busy as before.** The shares of the first table moved by at most two points. The saving went into more and smaller commits, since the longest regular interval
+  between commits is 17 ms and a commit here takes 100. Early results do not apply, because every call of the workload has `OnResult`. What stands in the way is the work per packet and per wake-up, at 49% of each core.
+- **The score finds the slow hosts, but late, and the move was slow.** Nodes decided about 40 s into the load, and then needed 12 to 47 s to stop a saturated kernel. fad70527 bounds that, and has not run here.
+  An instance that has fallen behind also saturates the host that receives it, so `customs-1` and `payments-13` stayed behind on ordinary hosts.
+- The 2 unfinished calls were not traced. The one that the report names was committed 1 s before the run stopped, at an instance that was still working off its arrivals.
+- **A first attempt was lost to the testbed.** It gave nodes their lock before they had created their own instance, so 18 instances never existed. A run on three local hosts after that change might have shown it.
