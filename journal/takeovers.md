@@ -1,3 +1,73 @@
 # Takeovers whose work does not grow with the fleet
 
-The rules are in [nodes](../docs/nodes.md#connections) and [protocol](../docs/protocol.md).
+## Problem
+
+A takeover rebuilt state for every peer on its critical path, and then paced the waiting calls like a large backlog. In `failover-saturated`, the last waiting call was
+served 7.6 s after the kill. A temporary patch logged each node's CPU time, handshakes, commits and frames every 250 ms. It showed four costs:
+
+- The waiting calls needed a `Demand` and a `Grant`, and new calls overtook them: 2 to 5.5 s.
+- A successor without links paid 2 to 3 ms for each caller's TLS handshake.
+- 100 polling callers sent each surviving node 400 control frames in the first 0.5 s, of which it had 50 ms of CPU time.
+- Each peer sent five Hellos, where two are needed.
+
+The rules that replaced this are in [nodes](../docs/nodes.md#connections) and [protocol](../docs/protocol.md).
+
+## Each change
+
+The real runs of this table are single ones on four shared cores, while other commits made calls cheaper. They give the three kills of `failover-saturated`.
+
+| Added | Seconds from the kill to the last waiting call | Simulator, 100 callers, slowest call |
+|---|---|---|
+| Nothing | 7.6; 6.1; 3.3 | 2.7 s |
+| Reconnect credit, standby links and announcements | 4.1; 2.2; 2.5 | 2.2 to 2.9 s in four seeds |
+| The same, on a later commit | 2.9; 1.8; 1.7 | |
+| No Hello while a session waits for a start, and a longer backoff | | 1.8 to 2.3 s |
+| No `Demand` is held back | | 1.7 to 1.8 s |
+
+The first kill is the slowest, because its successor runs a second saturated instance. I did not run credit and standby links apart. Prototypes of b445def9 had, in that scenario,
+median times of 10.0 s with neither, 4.8 s with credit alone, 11.7 s with standby links alone, and 4.8 s with both, whose maximum fell from 13.8 to 6.1 s.
+
+**Reconnect credit** is all or nothing, for resends and backlog together. My first version counted them apart. The few resends of callers with long backlogs then took the fresh lane,
+and the fresh p99 of the simulated overload rose from 72 to 178 ms to 316 to 725 ms. The fresh lane's byte limit bounds the credit, so it needs none of its own.
+
+**Announcements** are dials that open no stream. They reuse the routing, redirects and repetitions of dials, and b445def9 takes them for ordinary ones. They made the postponed
+announcement of planned moves unnecessary, with its inference of who may have missed a close. A broadcast on all links would have been simpler, but is not repeated after a loss.
+Omitting the channels without calls would leave a witness's stale stream to its first call, so those are told over existing links.
+
+**Standby lists** go from the leader to its followers. If the leader told its peers of the followers instead, each frame would be small, but a restarted follower could not pace its
+handshakes, and a planned move could not wait for them. A peer from DNS adds its address to its greeting, which the follower dials only if DNS lists it.
+
+**Connections** in `wide-160` fell from 110 to 85 per node, standby links included. Part of that was the testbed, which ran `init` at every node. Such a node dials all others of its
+service, so 300 senders made 45,000 connections and never started.
+
+**A caller that cannot reach the leader.** Without first-start confirmers, a leader may have no link to probe, and a handover took 2.8 to 3.5 s. The first search now names the node that has not
+answered, which takes 1.5 to 1.8 s. For that, an uncongested node without a link to any replica opens two for its first search. My first rule, no link before the third search, cost 0.5 s.
+
+## A restarted single copy
+
+It has no follower, so every caller needs a handshake. Goodput in the simulated overload, in percent of the capacity for each of the first seven seconds after the restart:
+
+| | Seed 1 | All 200 callers connected after |
+|---|---|---|
+| Before | 0, 10, 26, 31, 40, 51, 51 | 12.7 s |
+| With a restart proof, it dials only its 32 latest peers | 0, 17, 43, 5, 10, 11, 3 | 10.9 s |
+| It also accepts one connection per 32 jobs while its writer is saturated | 0, 26, 87, 73, 85, 74, 89 | 21.2 s |
+
+Faster handshakes alone made it worse, since they took the writer's time too. The gate trades the last caller's wait for the goodput. A replicated node has no gate: its Raft links would queue behind callers.
+
+A prototype also skipped the wait for objections. I kept that wait for the witnesses and the 32 latest peers, because the proof of a host misses a volume that has run elsewhere and was rolled back.
+
+## Controllers that were removed
+
+`sim --scenario overload`, seeds 1 and 5. Goodput is that of the worst 5 s outside the restart.
+
+| Removed | Goodput | Fresh p99, ms | Retries per 1,000 calls | Decision |
+|---|---|---|---|---|
+| Nothing | 100, 102 | 73, 77 | 119, 76 | |
+| Frames per batch as the window's signal, and throttling until the first lift | 101, 101 | 74, 78 | 119, 76 | Both removed |
+| Holding a `Demand` while the callee is behind | 96, 100 | 68, 81 | 122, 84 | Removed. Its timer outlasted the queue, and delayed calls by 1.8 s after a failover |
+| That, and closing the fresh lane meanwhile | 92, 104 | 70, 79 | 124, 78 | The second is kept |
+
+So three controllers and the postponed announcement went, and the gate came.
+
+`backlog` on ten cores each, side by side, one run: b445def9 drained in 40.6 s with a fresh p99 of 713 ms, this code in 38.3 s with 549 ms, and without the controllers in 38.8 s with 565 ms.
