@@ -71,3 +71,36 @@ A prototype also skipped the wait for objections. I kept that wait for the witne
 So three controllers and the postponed announcement went, and the gate came.
 
 `backlog` on ten cores each, side by side, one run: b445def9 drained in 40.6 s with a fresh p99 of 713 ms, this code in 38.3 s with 549 ms, and without the controllers in 38.8 s with 565 ms.
+
+## Results, and what is missed
+
+One machine of 32 cores ran these side by side, on disjoint cores. The first two rows ran beside a start that saturated 20 others.
+
+| Scenario | Target | Three runs |
+|---|---|---|
+| `failover-third-core`, slowest kill | 2 s | 0.8; 1.5; 1.9 s. On four saturated cores, 2.1 s |
+| `failover-saturated`, first kill | 4 s | **7.8; 6.5; 6.5 s.** On four cores of another machine, 4.1 and 2.9 s |
+| `failover-saturated`, later kills | 4 s | At most 3.0; 3.8; 3.8 s |
+| `wide-160`, connections per node | 100 | 85; 84 (two runs) |
+| `overload` | 0.9 and 0.8 | **Did not start** |
+
+**The first kill** gives a second instance to a saturated node. The database opened within 0.8 s, but the first result took 3.7 to 5.2 s. In an earlier trace, the other instance used over half of the
+CPU time meanwhile. A prototype that pauses the other writers halved the time to the first result. I left it out after the run of 2.9 s, which was a wrong guess, and it is the next step.
+
+**`overload`** needs `init` of 900 single copies, which did not end within 150 s on 10 or on 20 cores. In a profile of 450, each waiting node used 7.5 ms a second: it ticks, probes the first three nodes,
+and scans its service's names. The initializer gets one share of the saturated cores, and needs two handshakes per node. Waiting nodes should be quiescent.
+A third of the scenario had a goodput of 1.25, and 0.04 in the worst 5 s, of which the start takes 3.8 s on a twelfth of a core.
+
+**An announcement that never came.** A caller whose first handshake a shutdown had cut short backed off for up to 1 s. It now does so only on a channel that has had a call.
+
+## Instances per service
+
+Ten services of six nodes, at 120 calls a second, one run each. The CPU time includes the testbed's and that of 40 idle seconds.
+
+| Instances per service | CPU per call | Syncs per call | Peak RSS | p50 | Slowest failover |
+|---|---|---|---|---|---|
+| 6, listed | 21 ms | 6.4 | 52 MiB | 21 ms | 0.12 s |
+| 12 | 29 ms | 11.3 | 60 MiB | 14 ms | 0.08 s |
+| 64 | 65 ms | 19.6 | 106 MiB | 41 ms | 0.75 s |
+
+So the manual no longer advises many instances per node. The first run had a p99 of 10 s, against 87 and 274 ms, which I did not trace.
