@@ -46,6 +46,8 @@ type memberTable struct {
 	byName  map[string]*member
 	conns   []*reportConn
 	byConn  map[base.Conn]*reportConn
+	// nextDecodeIndex is where in conns decodeLargeRecords continues.
+	nextDecodeIndex int
 	// connCounts counts conns by their node.
 	connCounts map[string]int
 	// nextDialTimes holds when each target may be dialed again, or -1 during its dial.

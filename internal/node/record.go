@@ -19,6 +19,12 @@ import (
 // recordFanOut bounds the connections that get the record in one pass, apart from new ones. The others get it from those.
 const recordFanOut = 4
 
+// A record of over maxPromptRecordBytes is decoded by a later pass of the reconciler, which takes maxRecordsPerPass of them.
+const (
+	maxPromptRecordBytes = 16 << 10
+	maxRecordsPerPass    = 8
+)
+
 // recordFramePrefix begins a frame that has a recordFrame instead of a report. Only a node that reports a digest gets one.
 var recordFramePrefix = []byte(`{"record":`)
 
@@ -172,8 +178,32 @@ func decodeRecordFrame(frame []byte) (received *membership.Record, isRecord bool
 	return &decoded.Record, true, errors.Join(err, decoded.Record.Validate())
 }
 
+// decodeLargeRecords decodes a few of the waiting frames. A node that runs "init" gets a record from every other node, faster than it can
+// decode them, so a connection's later frame replaces its earlier one.
+func (t *memberTable) decodeLargeRecords() {
+	remainingCount := maxRecordsPerPass
+	for range t.conns {
+		t.nextDecodeIndex = (t.nextDecodeIndex + 1) % len(t.conns)
+		conn := t.conns[t.nextDecodeIndex]
+		if conn.recordFrame == nil {
+			continue
+		}
+		if received, _, err := decodeRecordFrame(conn.recordFrame); err == nil {
+			conn.record = received
+		} else {
+			t.node.logger.Warn("a node has sent an invalid record", "peer", conn.Peer(), "error", err)
+		}
+		conn.recordFrame = nil
+		if remainingCount--; remainingCount == 0 {
+			t.node.signal.Notify()
+			return
+		}
+	}
+}
+
 // mergeRecords merges the records that have arrived from nodes of this deployment, or of the one that this node joins.
 func (n *Node) mergeRecords() {
+	n.members.decodeLargeRecords()
 	own, _ := n.record.FindNode(n.options.Self.Name)
 	for _, conn := range n.members.conns {
 		if received := conn.record; received != nil && conn.report.Layout == n.layout && n.acceptsRecord(received) {

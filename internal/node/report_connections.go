@@ -31,6 +31,8 @@ type reportConn struct {
 	// sentDigest is that of the record that was last sent, which is not repeated before resendTime.
 	sentDigest uint64
 	resendTime time.Duration
+	// recordFrame is the latest large record, until it is decoded.
+	recordFrame []byte
 }
 
 func (t *memberTable) listen() error { return t.network.Listen("", t) }
@@ -170,6 +172,10 @@ func (t *memberTable) decodeFrame(source *reportConn, frame []byte) error {
 	t.node.signal.Notify()
 	if own := &t.node.record; bytes.Equal(frame, own.frame) { // Several nodes send each change.
 		source.record = new(own.Record)
+		return nil
+	}
+	if len(frame) > maxPromptRecordBytes && bytes.HasPrefix(frame, recordFramePrefix) {
+		source.recordFrame = append(source.recordFrame[:0], frame...)
 		return nil
 	}
 	if received, isRecord, err := decodeRecordFrame(frame); isRecord {
