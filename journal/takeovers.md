@@ -104,3 +104,8 @@ Ten services of six nodes, at 120 calls a second, one run each. The CPU time inc
 | 64 | 65 ms | 19.6 | 106 MiB | 41 ms | 0.75 s |
 
 So the manual no longer advises many instances per node. The first run had a p99 of 10 s, against 87 and 274 ms, which I did not trace.
+
+## `init` of 900 nodes
+
+A profile of the node that ran `init` showed another cause than the waiting nodes: it spent 70% of a core on decoding membership records, of which each other node sent one or more a second, and the reports queued behind them.
+A cache of decoded records gained nothing, since nearly all differ. Now a later large record replaces an undecoded one, and the reconciler decodes eight per pass. `overload` then started within 65 s on 28 cores, in one run.
