@@ -87,4 +87,11 @@ With [waits from memory](waits-from-memory.md), [the file checks](file-checks.md
 | `latency`, p50 in ms | 1.97; 1.70; 2.02 | 1.10; 1.28; 1.33 | |
 | `dense`, thousand calls a second | 36.9; 34.4; 37.5 | 38.1; 39.0; 49.9 | |
 
-The first six rows preceded the bound of 17 ms. `cancel-race` has a worse p99 in two pairs, with a lower p50 and CPU time in all; the cause was not examined.
+The first six rows preceded the bound of 17 ms.
+
+**Alone on the quiet machine, `capacity` misses the factor of 3:** 1,100; 1,294; 1,130 at b445def9, against 2,726; 3,033; 2,162 at 10bce9ec, with 0 violations. The largest process grew from 108–121 to 134–142 MiB,
+at 2.4 times the rate. The CPU per call at a fixed rate is unchanged, since pacing spends a saving on a shorter wait.
+
+**`cancel-race` has a worse tail.** With `--rate-factor 0.5 --duration 25s` on four cores and tmpfs, the p99 of its overhead is 62; 52; 71; 87 ms against 25; 19; 21; 23, for seeds 1 to 4.
+In one further run each, it was 35 before this work, 41 directly after the pacing, and 58 at 10bce9ec. There it was 60 without pacing and 78 without early results.
+So the cause is probably a later change, and is not found.
