@@ -141,7 +141,12 @@ func TestNothingRunsBeforeInitAndItsLock(t *testing.T) {
 
 		lock, err := s.nodes[len(all)-1].InitService(s.ctx, callkernel.InitOptions{})
 		require.NoError(t, err)
-		s.requireFor(time.Second, "ready nodes run no instance", func() bool { return s.countKernels() == 0 && areAllReady() })
+		s.requireFor(time.Second, "no node runs an instance", func() bool {
+			for _, node := range s.nodes {
+				require.NoError(t, node.CheckReady())
+			}
+			return s.countKernels() == 0
+		})
 		s.waitForProblem(0, "has no lock of service ledger")
 		repeated, err := s.nodes[0].InitService(s.ctx, callkernel.InitOptions{})
 		require.NoError(t, err)

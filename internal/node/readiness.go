@@ -61,7 +61,7 @@ func (n *Node) updateReadiness() string {
 	for _, m := range others {
 		unreplaced = cmp.Or(unreplaced, m.report.Unreplaced)
 	}
-	if unreplaced != "" {
+	if unreplaced != "" && !n.awaitsFirstLock() { // A report from the creation of a group can outlast "init".
 		outage, isLasting = cmp.Or(outage, fmt.Sprintf("instance %s lacks a copy", unreplaced)), true
 	}
 	isReportedElsewhere := slices.ContainsFunc(others, func(m *member) bool {
