@@ -24,6 +24,4 @@ var lockMutations = []mutation{
 		`case !n.members.hasHeardAllNodes():`, `case true:
 			return true, nil
 		case !n.members.hasHeardAllNodes():`},
-	{"replaced_instances_are_not_fenced", "node", "drawID",
-		`n.init.calls[0].options.ReplacedID != 0 ||`, ``},
 }

@@ -5,6 +5,9 @@ var recordMutations = []scriptedMutation{
 	// An instance is created once.
 	{"TestListedInstanceIsNotCreatedAgainWithoutARestore", mutation{"recorded_instance_is_created_again", "node", "mayCreateOwnGroup",
 		`n.isNewInstance(self)`, `true`}},
+	// The instances of a replaced service are fenced.
+	{"TestReplacementFencesRecreatedServiceThatHasNotRun", mutation{"replaced_instances_are_not_fenced", "node", "fenceUnreplacedService",
+		`case replacedID == 0 ||`, `case true ||`}},
 	// No sole voter leads while the replica count is above 1.
 	{"TestDiskImageFromBeforeReplicationNeverLeadsAlone", mutation{"sole_voter_leads_alone", "replication", "mayLeadAlone",
 		`getMajority(placement.ReplicaCount)`, `1`}},
