@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -146,10 +147,14 @@ type commandOutput struct {
 	stdout, stderr string
 }
 
+// progressLinePattern matches the lines of showProgress, whose number depends on the command's duration.
+var progressLinePattern = regexp.MustCompile(`(?m)^.* \((\d+m)?\d+s\)\n`)
+
+// captureCommand runs a command, and omits the progress lines from its stderr.
 func captureCommand(tb testing.TB, args ...string) commandOutput {
 	var stdout, stderr strings.Builder
 	exitCode := runCommand(tb.Context(), args, &stdout, &stderr)
-	return commandOutput{exitCode, stdout.String(), stderr.String()}
+	return commandOutput{exitCode, stdout.String(), progressLinePattern.ReplaceAllString(stderr.String(), "")}
 }
 
 // addFlags prepends d.flags to args, except for the scalar flags that args overrides.

@@ -108,7 +108,7 @@ func TestSQLBlocksNeitherCallsNorAHandover(t *testing.T) {
 		outputs <- captureCommand(contextTB{t, ctx}, d.addFlags([]string{"sql", "-s", "payments", "--query-timeout=1h", endlessQuery})...)
 	}()
 	kerneltest.WaitUntil(t, "the query holds a snapshot", func() bool {
-		d.execOnInstances(1, 1, fmt.Sprintf("INSERT INTO entries (account, note) VALUES ('account-0', randomblob(4000000)) -- %s", rand.Text()))
+		d.execOnInstances(1, 1, fmt.Sprintf("INSERT INTO entries (account, note) VALUES ('account-0', zeroblob(4000000)) -- %s", rand.Text()))
 		stats, err := d.nodes[leaderIndex].ListKernels()[0].GetStats(t.Context())
 		return err == nil && stats.Storage.BlockedCheckpoints > 0
 	})
