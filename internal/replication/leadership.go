@@ -31,6 +31,8 @@ type follower struct {
 	peer *peer
 	// matchIndex is the entry up to which Raft considers the follower's log equal to the leader's.
 	matchIndex uint64
+	// offeredIndex is the last entry of Raft's latest append for the follower, whether that was sent or is held.
+	offeredIndex uint64
 	// retainedIndex is the entry after which the leader keeps its log for the follower.
 	retainedIndex uint64
 	// isRestarted is set from a new start until a report has shown that the follower still has matchIndex.
