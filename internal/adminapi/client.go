@@ -168,8 +168,16 @@ func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body,
 		return false, base.Errorf(CodeUnreachable, "read the response: %w", err)
 	case response.StatusCode == http.StatusOK && json.Unmarshal(content, result) == nil:
 		return false, nil
+	case ctx.Err() != nil:
+		return false, newAbortedRequestError(ctx)
 	}
 	return c.decodeFailure(request, response, content)
+}
+
+// newAbortedRequestError replaces a failure that is read after ctx has ended. The close of a connection cancels the request on the node,
+// whose error for that can arrive before the close is complete.
+func newAbortedRequestError(ctx context.Context) error {
+	return base.Errorf(CodeUnreachable, "%w", context.Cause(ctx))
 }
 
 // decodeFailure takes a response that is not the expected result.

@@ -179,7 +179,9 @@ func sendStream[Result any](ctx context.Context, c *Client, route string, body a
 	}
 	defer response.Close()
 	encoded, err := readFrames(silenceReader{response, silence, c.options.Timeout}, output)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return result, newAbortedRequestError(ctx)
+	} else if err != nil {
 		return result, err
 	}
 	return result, json.Unmarshal(encoded, &result)

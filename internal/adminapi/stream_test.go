@@ -85,6 +85,26 @@ func TestStreamEndsOnTheNodeWhenAClientWithAnUnreadUploadDisconnects(t *testing.
 	<-ended
 }
 
+// cancellingWriter cancels a context at each write.
+type cancellingWriter struct{ cancel func() }
+
+func (w cancellingWriter) Write(data []byte) (int, error) {
+	w.cancel()
+	return len(data), nil
+}
+
+func TestStreamIgnoresTheNodesErrorForItsOwnCancel(t *testing.T) {
+	client := startStreamServer(t, time.Minute, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", streamMediaType)
+		const end = `{"error":{"code":"internal","message":"context canceled"}}`
+		_, _ = writer.Write(append([]byte{dataFrame, 0, 0, 0, 1, 'x', endFrame, 0, 0, 0, byte(len(end))}, end...)) // The client reports a failed write.
+	}))
+	ctx, cancel := context.WithCancelCause(t.Context())
+	_, err := client.ExportDatabase(ctx, cancellingWriter{func() { cancel(io.ErrNoProgress) }})
+	assert.Equal(t, CodeUnreachable, base.GetCode(err))
+	assert.ErrorIs(t, err, io.ErrNoProgress)
+}
+
 func TestStreamNamesAnEarlierRelease(t *testing.T) {
 	_, err := startStreamServer(t, time.Minute, http.NotFoundHandler()).ExportDatabase(t.Context(), io.Discard)
 	require.ErrorIs(t, err, ErrUnknownRoute)
