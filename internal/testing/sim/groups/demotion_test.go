@@ -71,20 +71,23 @@ func TestSilenceIsCountedAcrossLeadersAndRestarts(t *testing.T) {
 	})
 }
 
-// While a is cut off, it takes c for silent. That must not count once it leads again.
+// While a is cut off, it takes each follower for silent. That must not count once it leads again.
 func TestOutdatedSilenceDemotesNobody(t *testing.T) {
 	runScript(t, 5, func(s *script) {
 		s.maxPause, s.instance.placement.ReplicaCount = time.Second, 5
 		s.startAndConverge()
-		a, c := s.hosts[0], s.hosts[2]
+		a, follower := s.hosts[0], s.hosts[2]
 		unblock := s.blockNode(a)
 		s.Sleep(50 * time.Second)
-		c.kill()
+		if s.readStatus(follower).IsLeader { // Only a leader knows the exact silence of a follower.
+			follower = s.hosts[3]
+		}
+		follower.kill()
 		s.Sleep(time.Second)
 		unblock()
 		s.Sleep(20 * time.Second)
 		assert.True(t, s.readStatus(a).IsLeader)
-		assert.True(t, s.isVoter(a, c))
+		assert.True(t, s.isVoter(a, follower))
 	})
 }
 

@@ -327,6 +327,14 @@ func (d *database) OpenSnapshot() (replication.Version, *io.SectionReader, error
 	return version, io.NewSectionReader(d.file, 0, size), err
 }
 
+// MarkCurrent takes the time of a file lock, which a backup sometimes holds.
+func (d *database) MarkCurrent() bool {
+	r := d.process.host.run
+	r.Sleep(world.DrawLogUniform(r.Random(), 10*time.Microsecond, 5*time.Millisecond))
+	r.counters["current_marks"]++
+	return r.Random().IntN(10) > 0
+}
+
 func (d *database) VerifyNext(int) (bool, error) {
 	if d.hasReadFault {
 		return false, base.Errorf(base.CodeCorrupt, "a read has returned a flipped bit")
