@@ -3,6 +3,7 @@ package instance
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 const (
 	initRetryDelay   = 50 * time.Millisecond
 	lockPollInterval = 250 * time.Millisecond
+	// createdMarkerName is the file with which a node says that it has done its part of init.
+	createdMarkerName = "created"
 )
 
 // DeriveServiceID returns the id that init gives service. It follows from the seed, so that each host can write the lock.
@@ -62,10 +65,13 @@ func (n *node) waitForFirstLock(ctx context.Context, opened deployment.Initializ
 		if lock, err := directory.LoadLock(path, n.Service); err != nil || lock != nil {
 			return err
 		}
-		if first.HostIndex == n.manifest.HostIndex {
+		if first.HostIndex == n.manifest.HostIndex || !n.hasCreatedInstances(getNodeStats(ctx, opened)) {
 			continue
 		}
-		if n.hasCreatedInstances(getNodeStats(ctx, opened)) {
+		if err := os.WriteFile(n.manifest.Layout.InstanceFile(n.Name, createdMarkerName), nil, 0o600); err != nil {
+			return err
+		}
+		if n.haveLocalNodesCreatedInstances() {
 			snapshot, err := directory.Load(path)
 			if err != nil {
 				return err
@@ -74,6 +80,18 @@ func (n *node) waitForFirstLock(ctx context.Context, opened deployment.Initializ
 		}
 	}
 	return ctx.Err()
+}
+
+// haveLocalNodesCreatedInstances checks the first nodes of the service on this host, which all read the same lock file.
+func (n *node) haveLocalNodesCreatedInstances() bool {
+	laterNodes := n.manifest.ListUnlistedNodes(-1)
+	return !slices.ContainsFunc(n.manifest.ListLocalNodes(), func(local scenario.Node) bool {
+		if local.Service != n.Service || slices.Contains(laterNodes, local.Name) {
+			return false
+		}
+		_, err := os.Stat(n.manifest.Layout.InstanceFile(local.Name, createdMarkerName))
+		return err != nil
+	})
 }
 
 // hasCreatedInstances reports whether the node has done its part of init. It never creates an instance that its lock lists.
