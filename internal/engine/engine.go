@@ -79,6 +79,7 @@ type Engine struct {
 	// signalPool holds the signals of operations that have ended. None is notified.
 	signalPool   sync.Pool
 	stallMonitor stallMonitor
+	inputDelay   inputDelayMonitor
 	// submittedLookups belongs to the writer. Its keys are the first ids of the lookups.
 	submittedLookups map[base.CallID]*submittedLookup
 	// wasAvailable is set once the machine has allowed transactions.

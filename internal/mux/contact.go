@@ -296,6 +296,16 @@ func (m *Mux) getTestTicks(w *watch) int {
 	return unreachableTicks * max(w.reachedFactor, w.peerFactor, m.timeoutFactor) / m.timeoutFactor
 }
 
+// GetLinkTimeoutFactor returns the highest timeout factor of this node, of peer and of the node that reaches it.
+func (m *Mux) GetLinkTimeoutFactor(peer Peer) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if w := m.contacts.findWatch(peer); w != nil {
+		return max(w.reachedFactor, w.peerFactor, m.timeoutFactor)
+	}
+	return m.timeoutFactor
+}
+
 // isUnreachable reports whether the peer has failed a test.
 func (m *Mux) isUnreachable(w *watch) bool {
 	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, w.peerFactor, m.timeoutFactor) > 1

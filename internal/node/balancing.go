@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,10 +16,13 @@ import (
 // of the instances that are placed on it. Those alone decide (placement.Balancer) and report their delegates, so all leaders agree.
 //
 // Independent deciders choose the same idle node, so a move needs the service's whole budget. The loads then show every earlier move.
+// Only a node that is behind needs less.
 const (
 	loadInterval = 4 * time.Second
 	// loadTimeout is the age from which a node's load is unknown. It allows for lost frames and a congested sender.
 	loadTimeout = 5 * loadInterval
+	// maxInputDelay is the wait for a commit beyond which a node is behind.
+	maxInputDelay = 500 * time.Millisecond
 )
 
 // loadFramePrefix precedes the JSON of a placement.Load. Only a node whose report has AcceptsLoads gets such a frame.
@@ -36,6 +40,8 @@ type balancing struct {
 	sample                    cpustat.Times
 	sampleTime, nextCheckTime time.Duration
 	balancers                 []placement.Balancer
+	// hostLoad is the latest load of this node, or nil.
+	hostLoad *placement.Load
 }
 
 // reportedLoad is the latest load that has arrived on a connection.
@@ -68,8 +74,9 @@ func (n *Node) checkBalance() {
 // exchangeLoads sends this node's load, and returns it with the recent ones of the other nodes.
 func (n *Node) exchangeLoads() map[string]placement.Load {
 	loads, now := map[string]placement.Load{}, n.getTime()
+	n.health.hostLoad = nil
 	if own, isKnown := n.measureLoad(); isKnown {
-		loads[n.options.Self.Name] = own
+		loads[n.options.Self.Name], n.health.hostLoad = own, &own
 		n.sendLoad(own)
 	}
 	for _, conn := range n.members.conns {
@@ -96,7 +103,7 @@ func (n *Node) measureLoad() (_ placement.Load, isKnown bool) {
 	return placement.Load{
 		CoreCount: sample.CoreCount, IdleShare: float64(sample.Idle-previous.Idle) / elapsed / float64(sample.CoreCount),
 		InstanceCores: float64(sample.Process-previous.Process) / elapsed / float64(max(len(n.running), 1)),
-		PeerCounts:    n.mux.CountInstanceStreams(),
+		PeerCounts:    n.mux.CountInstanceStreams(), IsBehind: n.health.inputDelays.getMedian() > maxInputDelay,
 	}, sample.CoreCount == previous.CoreCount
 }
 
@@ -117,6 +124,7 @@ func (n *Node) sendLoad(own placement.Load) {
 
 func (n *Node) updateBalancers(loads map[string]placement.Load) {
 	b := &n.health.balancing
+	maps.DeleteFunc(loads, func(node string, _ placement.Load) bool { return n.findHealthReport(node).Penalty > 0 }) // It should run nothing.
 	var balancers []placement.Balancer
 	for _, name := range n.listPlacedInstances() {
 		nodes := n.targets.listPlacedNodes(name)
@@ -141,7 +149,7 @@ func (n *Node) updateDelegates() {
 	for index := range n.health.balancers {
 		balancer := &n.health.balancers[index]
 		name := balancer.Instance
-		if balancer.Candidate != "" && n.health.budget.IsFull(n.getTime()) {
+		if balancer.Candidate != "" && (n.health.budget.IsFull(n.getTime()) || balancer.IsUrgent && n.health.budget.HasMove(n.getTime())) {
 			balancer.ConfirmMove(self)
 			n.spendMove()
 		}

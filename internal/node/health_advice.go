@@ -26,6 +26,8 @@ func (n *Node) explainHealth() string {
 		return fault + " Other nodes run its instances meanwhile."
 	case fault != "" && h.isSlowByItself():
 		return fault + " It keeps its instances, because their own work saturates its cores."
+	case fault != "" && n.keepsUpWithLoad():
+		return fault + " It keeps its instances, because their calls are not much slower yet."
 	case fault != "" && n.canMoveInstances():
 		return fault + " It keeps its instances until the service's move budget has recovered."
 	case fault != "":
@@ -59,7 +61,7 @@ func describeSlowness(score base.HealthStats) string {
 	switch {
 	case hasSlowDisk(score):
 		cause, repair = fmt.Sprintf("its disk takes %s for a sync", round(score.SyncTime)), "Check or replace the disk."
-	case score.Interruptions > 0: // They lengthen round trips too.
+	case score.Interruptions > score.CPUQueueing: // They lengthen round trips too.
 		cause, repair = "it keeps pausing or losing its leadership", "Check its host for stalls, swapping and network outages."
 	case 2*score.CPUQueueing >= score.RoundTrip: // A round trip includes waits for the processor.
 		cause, repair = fmt.Sprintf("a commit waits %s for a CPU", round(score.CPUQueueing)), "Give it more CPU."

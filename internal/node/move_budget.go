@@ -27,13 +27,13 @@ type moveBudget struct {
 }
 
 // admitDeparture reports whether an unhealthy node may begin to hand its instances over, and spends one move for all of them.
-// No move causes a slow disk, or a broken link of a node without congestion, so those may overdraw the budget.
+// No move causes a slow disk, or a broken link between nodes without congestion, so those may overdraw the budget.
 func (n *Node) admitDeparture() bool {
 	if len(n.listRunningInstances()) == 0 {
 		return true
 	}
 	h := &n.health
-	isFault := len(h.brokenLinks) > 0 && n.timeoutFactor <= 1 || h.score.IsSlow && hasSlowDisk(h.score)
+	isFault := h.hasUncongestedBrokenLink || h.score.IsSlow && hasSlowDisk(h.score)
 	if !isFault && !h.budget.HasMove(n.getTime()) {
 		return false
 	}

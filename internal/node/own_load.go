@@ -2,7 +2,11 @@ package node
 
 import (
 	"runtime"
+	"slices"
 	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // ownLoad tells whether the node is slow because its own instances use its cores. They would then slow the next node too, so only the
@@ -38,3 +42,38 @@ func (n *Node) measureOwnLoad() {
 
 // isSlowByItself is false for a slow disk, which no load of the processor explains.
 func (h *health) isSlowByItself() bool { return h.isSelfSaturated && !hasSlowDisk(h.score) }
+
+// inputDelays holds, for each of the latest ticks, the longest engine.Engine.GetInputDelay of the node's instances.
+type inputDelays [5]time.Duration
+
+func (d *inputDelays) getMedian() time.Duration {
+	sorted := *d
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)/2]
+}
+
+// measureInputDelay runs on each tick.
+func (n *Node) measureInputDelay() {
+	delays := &n.health.inputDelays
+	copy(delays[1:], delays[:])
+	delays[0] = 0
+	for _, running := range n.listRunningInstances() {
+		delays[0] = max(delays[0], running.engine.GetInputDelay())
+	}
+}
+
+// maxTransientQueueing is the CPUQueueing of a process that gets 5% of a core.
+const maxTransientQueueing = 900 * time.Millisecond
+
+// keepsUpWithLoad reports whether the node's instances are not much slower than they would be elsewhere, although it is short of CPU. The
+// score describes a process that wants a whole core, and a lightly loaded one needs little of it (journal/moves-on-busy-hosts.md).
+func (n *Node) keepsUpWithLoad() bool {
+	h := &n.health
+	mayBeTransient := isShortOfCPU(h.score) && h.score.CPUQueueing < maxTransientQueueing
+	return mayBeTransient && len(n.listRunningInstances()) > 0 && !replication.IsMuchLonger(h.inputDelays.getMedian(), h.score.ReferenceScore)
+}
+
+// isShortOfCPU reports whether waits for a processor explain score. They also lengthen its other parts.
+func isShortOfCPU(score base.HealthStats) bool {
+	return !hasSlowDisk(score) && score.CPUQueueing > score.Score/4
+}

@@ -20,6 +20,8 @@ const (
 	returnDelayFactor = 4
 	// A move costs a handshake with each peer of the instance, so that time is added again for each peersPerDelay of them.
 	peersPerDelay = 100
+	// urgentDelayFactor replaces that for a node that is behind.
+	urgentDelayFactor = 0.5
 )
 
 // Load describes the cores that a node may use.
@@ -30,7 +32,12 @@ type Load struct {
 	InstanceCores float64 `json:"instance_cores"`
 	// PeerCounts holds the number of connected peers of each of those instances.
 	PeerCounts map[string]int `json:"peer_counts,omitempty"`
+	// IsBehind says that the transactions and frames of one of them wait long for their commit.
+	IsBehind bool `json:"is_behind,omitempty"`
 }
+
+// IsBusy reports whether the host has too little idle time for its instances.
+func (l Load) IsBusy() bool { return l.IdleShare <= busyIdleShare }
 
 // getIdleShareWith returns the idle share that would remain after taking an instance from source.
 func (l Load) getIdleShareWith(source Load) float64 {
@@ -48,6 +55,8 @@ type Balancer struct {
 	Delegate string
 	// Candidate is the node that should lead next, or empty. ConfirmMove follows once the MoveBudget allows it.
 	Candidate string
+	// IsUrgent says that the leader is behind on a busy host.
+	IsUrgent bool
 	// imbalanceStart is when the present reason for a move began, or 0, and delay is how long it must last.
 	imbalanceStart, delay time.Duration
 }
@@ -58,7 +67,11 @@ func (b *Balancer) Update(now time.Duration, nodes []string, loads map[string]Lo
 		b.Delegate = ""
 	}
 	target, delayFactor := b.chooseTarget(nodes, loads)
-	delayFactor *= 1 + float64(loads[b.GetLeader(nodes)].PeerCounts[b.Instance])/peersPerDelay
+	source := loads[b.GetLeader(nodes)]
+	delayFactor *= 1 + float64(source.PeerCounts[b.Instance])/peersPerDelay
+	if b.IsUrgent = source.IsBehind && source.IsBusy(); b.IsUrgent {
+		delayFactor = urgentDelayFactor
+	}
 	switch b.Candidate = ""; {
 	case target == "":
 		b.imbalanceStart = 0
@@ -89,7 +102,7 @@ func (b *Balancer) chooseTarget(nodes []string, loads map[string]Load) (target s
 	}
 	bestIdleShare := 2*source.IdleShare + minIdleGain
 	for _, node := range nodes {
-		if load, hasLoad := loads[node]; hasLoad && source.IdleShare <= busyIdleShare && load.getIdleShareWith(source) > bestIdleShare {
+		if load, hasLoad := loads[node]; hasLoad && source.IsBusy() && load.getIdleShareWith(source) > bestIdleShare {
 			target, bestIdleShare = node, load.getIdleShareWith(source)
 		}
 	}

@@ -33,7 +33,8 @@ const (
 	interruptionDivisor = 4
 )
 
-func isMuchLonger(delay, reference time.Duration) bool {
+// IsMuchLonger reports whether the difference between delay and reference is worth a move.
+func IsMuchLonger(delay, reference time.Duration) bool {
 	return delay > min(slownessFactor*reference+slownessMargin, 2*reference+saturatedMargin)
 }
 
@@ -135,10 +136,10 @@ func (n *Node) tickHealth(now, tickDelay time.Duration) {
 	n.updateScore(now)
 
 	h.ReferenceScore = n.computeReferenceScore()
-	isSlower, step := h.ReferenceScore > 0 && isMuchLonger(h.Score, h.ReferenceScore), n.getTickInterval()+min(tickDelay, minInterruption)
+	isSlower, step := h.ReferenceScore > 0 && IsMuchLonger(h.Score, h.ReferenceScore), n.getTickInterval()+min(tickDelay, minInterruption)
 	if !isSlower {
 		step = -step
-	} else if isMuchLonger((h.RoundTrip+h.CPUQueueing)/queueFactor, h.ReferenceScore) {
+	} else if IsMuchLonger((h.RoundTrip+h.CPUQueueing)/queueFactor, h.ReferenceScore) {
 		step += n.getTickInterval()
 	}
 	h.slowTime = min(max(h.slowTime+step, 0), slownessTimeout)

@@ -51,6 +51,8 @@ type Instance struct {
 	MessageFaults *netfault.Layer
 	// IdleShare is what the machine reports of its one core, unless CPU is slowed. InstanceCores is what it reports for its process.
 	IdleShare, InstanceCores float64
+	// ProbeWait is how long other processes delay a probe of the CPU, and TickDelay how long they delay each heartbeat.
+	ProbeWait, TickDelay time.Duration
 	// FileIdentity is the identity of the database file. A copy of the file has another.
 	FileIdentity string
 	// Build identifies the executable of the next process. A deploy increments it.

@@ -22,21 +22,21 @@ const (
 // time in heartbeats, so it sees that as a pause of every node at once.
 type heartbeatAlarm struct {
 	base.Alarm
-	cluster *Cluster
+	instance *Instance
 }
 
 func (p *Process) newHeartbeatAlarm(delay time.Duration, callback func()) base.Alarm {
-	return heartbeatAlarm{p.AfterFunc(delay, callback), p.Instance.Cluster}
+	return heartbeatAlarm{p.AfterFunc(delay, callback), p.Instance}
 }
 
 func (a heartbeatAlarm) Reset(delay time.Duration) bool {
-	c, idleTime := a.cluster, heartbeatIdleTime
+	c, idleTime := a.instance.Cluster, heartbeatIdleTime
 	if slices.ContainsFunc(c.Instances, (*Instance).IsNode) {
 		idleTime = nodeIdleTime
 	}
 	hasFault := slices.ContainsFunc(c.Instances, func(instance *Instance) bool { return instance.HasFaultSince(c.Elapsed() - idleTime) })
 	if hasFault || c.Elapsed()-c.activeAt < idleTime {
-		return a.Alarm.Reset(delay)
+		return a.Alarm.Reset(delay + a.instance.TickDelay)
 	}
 	c.stoppedHeartbeats = append(c.stoppedHeartbeats, func() { a.Alarm.Reset(delay) })
 	return a.Stop()

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
+)
+
+// A tenth of a core is plenty for five calls a second.
+func TestNodeOnBusyHostKeepsInstanceThatKeepsUp(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		preferred.IdleShare = 0
+		for _, m := range f.listOtherMachines(preferred) {
+			m.IdleShare = 0
+		}
+		f.callAllInstancesFor(10 * time.Second)
+		preferred.ProbeWait = 500 * time.Millisecond
+		defer newSlowLinkFault(20 * time.Millisecond).inject(preferred)()
+		if err := errors.Join(f.checkServiceFor(30*time.Second, time.Second, 0), checkProblem(preferred, "not much slower")); err != nil {
+			return err
+		}
+		defer f.delayWriter(200 * time.Millisecond)()
+		f.callAllInstancesFor(5 * time.Second)
+		if preferred.ProbeWait = 0; f.findRunningMachine() == preferred {
+			return errors.New("the instance has stayed, although its calls wait")
+		}
+		return nil
+	})
+}
+
+// delayWriter keeps the writer of the present kernel of soleInstance busy with transactions of the given duration.
+func (f *fleet) delayWriter(duration time.Duration) (stop func()) {
+	running, isStopped := f.findActivation(soleInstance), false
+	running.process.Go(func() {
+		for err := error(nil); err == nil && !isStopped; {
+			err = running.kernel.Update(running.ctx, func(context.Context, *callkernel.Tx) error {
+				return f.SleepContext(running.process.Context(), duration)
+			})
+		}
+	})
+	return func() { isStopped = true }
+}
+
+func TestInstanceReturnsToStarvedNodeOnlyOnceItsHostHasIdleTime(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		f.callAllInstancesFor(time.Second)
+		repair := newSlowCPUFault(600).inject(preferred)
+		f.callAllInstancesFor(slowLeaderTimeout)
+		repair()
+		preferred.IdleShare = 0.1
+		if err := f.checkServiceFor(2*time.Minute, time.Second, 0); err != nil {
+			return err
+		}
+		preferred.IdleShare = 0.5
+		f.callAllInstancesFor(20 * time.Second)
+		return f.waitUntilRunningOn(preferred, 0)
+	})
+}
+
+func TestInstanceThatIsBehindLeavesBusyHostSoon(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		preferred.IdleShare, preferred.InstanceCores = 0, 0.1
+		defer f.delayWriter(time.Second)()
+		f.callAllInstancesFor(30 * time.Second)
+		if f.findRunningMachine() == preferred {
+			return errors.New("the instance has stayed on its busy host")
+		}
+		return nil
+	})
+}
+
+// Late ticks give every node the highest timeout factor. A starved peer is as silent as one behind a broken link.
+func TestSilenceBetweenCongestedNodesMovesNothingUnlessItLasts(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		leader := f.findPreferredMachine()
+		followers := f.listOtherMachines(leader)
+		for _, m := range f.machines {
+			m.TickDelay = 20 * time.Millisecond
+		}
+		f.callAllInstancesFor(20 * time.Second)
+		defer setLinkStates(leader, followers[0], network.LinkDown, network.LinkDown)()
+		if err := f.checkServiceFor(60*time.Second, time.Second, 0); err != nil {
+			return err
+		}
+		f.callAllInstancesFor(40 * time.Second)
+		return f.waitUntilRunningOn(followers[1], 0)
+	})
+}

@@ -1,0 +1,29 @@
+# Moves on busy hosts
+
+## Problem
+
+`fleet` with its faults had 267 voluntary moves for 66 failovers on 100 one-core hosts that were 95% busy, and two instances stalled for minutes. The logs have 226 departures of nodes:
+
+| Departures | Stated cause | Real cause |
+|---|---|---|
+| 164 | A broken link | All but one named one of 12 starved nodes. Six of those shared a host that lost 66% of its time to its hypervisor. No link was broken |
+| 20 | Slow, before the load | The handshakes of the start. The instances had no calls |
+| 21 | Slow, under load | Half were on one host whose calls took twice the fleet's median. Its nodes left, returned after their hold, and left again |
+| 21 | Slow, after the load | The testbed's check competed for the core, while the other hosts had become idle |
+
+The stalled instances own their service's busiest key. Their hosts had no idle time, and a process gets an equal share of such a core, whatever it needs. One made 143 commits in 330 s.
+Its followers' probes found the same share, so the score saw no better node. Only the balancer knows idle time, and it needed the whole budget, which the false departures had spent.
+
+## Rules
+
+- **Under congestion a link must stay broken,** for 3 s for each timeout factor above 1, times the nodes that miss the peer, divided by the peers that this node misses. It then needs the budget.
+  Ignoring congested peers altogether would leave a real fault for ever if that end cannot move.
+- **A node that is short of CPU leaves only if its writers wait much longer than the reference.** The probe describes a process that wants a whole core. Below 5% of a core it leaves anyway.
+  My first version applied this only on busy hosts. A burst of another process on an idle host then still moved two idle instances, since the load is 4 s old.
+- **It stays away while its host is busy,** for up to 10 minutes.
+- **A node that lags on a busy host balances within 5 to 20 s,** and needs only one move of the budget. The target must still have the idle time.
+
+I rejected adding the writer's delay to the score. A follower with the same share of a core but less demand looks healthy, and the lagging instance then saturates it too.
+
+The new tests found two older bugs. The balancer chose a delegate for an instance that had already left its penalized node, which moved it once more between the followers.
+And from a timeout factor of 5, a broken link within a service was never noticed, because a node was forgotten after 10 s and suspected only after 11.
