@@ -85,6 +85,8 @@ type CallOptions struct {
 	// Redrives is the failed call that this one repeats. Origin is the call under whose id a callee keeps the steps of that
 	// call, or zero if the handler is to run from its start.
 	Redrives, Origin base.CallID
+	// Precedence needs Format8.
+	Precedence wire.Precedence
 }
 
 // CallRecord is the caller's record of a call. A timer is a delayed call that finishes locally.

@@ -53,6 +53,8 @@ type Storage interface {
 	SignalStorage
 	FailedRunStorage
 	HoldStorage
+	RateLimitStorage
+	FairnessStorage
 
 	LoadKey(key string) (KeyRecord, bool)
 	SaveKey(key string, record KeyRecord, now base.WallTime)
@@ -196,6 +198,8 @@ type Snapshot struct {
 	Evicted []EvictedGroup
 	// Holds is sorted by id.
 	Holds []*Hold
+	// RateLimits is sorted by name.
+	RateLimits []*RateLimit
 }
 
 // BacklogCount is the number of entries of BacklogIndex that have Key.

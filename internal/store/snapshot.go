@@ -26,6 +26,9 @@ func (r Reader) ReadSnapshot() (record.Snapshot, error) {
 	if loader.Holds, err = r.readHolds(); err != nil {
 		return record.Snapshot{}, err
 	}
+	if loader.RateLimits, err = r.readRateLimits(); err != nil {
+		return record.Snapshot{}, err
+	}
 	err = r.querier.Query(`SELECT key, count(*) FROM callkernel_backlog GROUP BY key`, func(row database.Row) error {
 		loader.Backlog = append(loader.Backlog, record.BacklogCount{Key: row.Int(0), Count: int(row.Int(1))})
 		return nil

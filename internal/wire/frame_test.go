@@ -90,6 +90,14 @@ func newSampleFrame() Frame {
 			&Call{Sequence: 15, CallID: id, Method: method, Terms: &CallTerms{Tags: EncodeCallTags("key", map[string]string{"a": "b"})}},
 			&RecordPage{After: 3, Next: 9, Tags: []TaggedCall{{id, EncodeCallTags("key", nil)}}},
 			&RecordPage{After: 9, Summary: &RecordSummary{CollectedThrough: 2}, Tags: []TaggedCall{{id, EncodeCallTags("key", nil)}}},
+			&Call{Sequence: 16, CallID: id, Method: method, Terms: &CallTerms{Precedence: Precedence{Priority: -3, FairnessKey: "tenant"}}},
+			&PermitDemand{
+				Limit: "provider", LinkID: 7, Number: 2, SentAt: 9, Count: 5, LastGrant: 3, Priority: 1, Validity: 8, IsHome: true,
+				Reports: []PermitReport{{Grant: 3, Count: 1, Age: 4}, {Grant: 3, Count: 2, IsUnused: true}},
+			},
+			&PermitGrant{Limit: "provider", LinkID: 7, Number: 4, Count: 5, ExpiresAt: 17},
+			&ShareQuery{Limit: "provider", Nonce: 5, Fingerprint: 6},
+			&ShareReport{Limit: "provider", Nonce: 5, HasChanged: true},
 		},
 	}
 }

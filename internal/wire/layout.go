@@ -163,6 +163,14 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(SignalBatch)
 	case kindSignalAck:
 		return new(SignalAck)
+	case kindPermitDemand:
+		return new(PermitDemand)
+	case kindPermitGrant:
+		return new(PermitGrant)
+	case kindShareQuery:
+		return new(ShareQuery)
+	case kindShareReport:
+		return new(ShareReport)
 	case kindShardQuery:
 		return new(ShardQuery)
 	case kindKeyQuery:
