@@ -20,6 +20,7 @@ const (
 	CodeTooManySignals      = base.CodeTooManySignals
 	CodeDeadlock            = base.CodeDeadlock
 	CodeRedriveRefused      = base.CodeRedriveRefused
+	CodeTerminated          = base.CodeTerminated
 	CodeCancelled           = base.CodeCancelled
 	CodeDeadlineExceeded    = base.CodeDeadlineExceeded
 	CodeInDoubt             = base.CodeInDoubt
@@ -78,7 +79,7 @@ var (
 	ErrBacklogFull = newSentinel(CodeBacklogFull)
 	// ErrIdempotencyConflict means that the idempotency key was used with another request.
 	ErrIdempotencyConflict = newSentinel(CodeIdempotencyConflict)
-	// ErrCallFinished means that a signal was not sent, because its call has a final state.
+	// ErrCallFinished means that a call has a final state, so that a signal was not sent or its run was not terminated.
 	ErrCallFinished = newSentinel(CodeCallFinished)
 	// ErrTooManySignals means that the call has already been sent 10,000 signals.
 	ErrTooManySignals = newSentinel(CodeTooManySignals)
@@ -86,6 +87,8 @@ var (
 	ErrDeadlock = newSentinel(CodeDeadlock)
 	// ErrRedriveRefused means that the handler of a re-drive was not started, because it might have repeated an effect.
 	ErrRedriveRefused = newSentinel(CodeRedriveRefused)
+	// ErrTerminated means that an operator has failed the call, or a child whose error its handler returned; see [Kernel.TerminateRun].
+	ErrTerminated = newSentinel(CodeTerminated)
 	// ErrCancelled means that a cancel stopped the call.
 	ErrCancelled = newSentinel(CodeCancelled)
 	// ErrDeadlineExceeded means that the deadline stopped the call. It also matches ErrCancelled.

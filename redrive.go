@@ -22,8 +22,11 @@ type CallFilter struct {
 	States []State
 	// CreatedAfter and CreatedBefore bound Status.CreatedAt.
 	CreatedAfter, CreatedBefore time.Time
+	// ErrorCodes selects the calls whose Status.Err has one of these codes, and ExcludedErrorCodes omits such calls.
+	ErrorCodes, ExcludedErrorCodes []Code
 	// Redrivable selects the failed calls that have no re-drive yet, and are not steps of a parent. It omits a compensation, and a
 	// call that OnResult has made after a cancel request, if that call has an OnResult hook, which may have replaced it.
+	// It also omits a call that has failed with [ErrTerminated], unless ErrorCodes has that code.
 	Redrivable bool
 }
 
@@ -31,8 +34,13 @@ func (f *CallFilter) matchesState(state State) bool {
 	return (len(f.States) == 0 || slices.Contains(f.States, state)) && (!f.Redrivable || state.IsFinal() && state != StateDone)
 }
 
+func (f *CallFilter) getErrorFilter() base.ErrorFilter {
+	return base.ErrorFilter{Codes: f.ErrorCodes, ExcludedCodes: f.ExcludedErrorCodes, IsForRedrive: f.Redrivable}
+}
+
 func (f *CallFilter) matchesCall(call *record.CallRecord) bool {
 	return !call.Method.IsTimer() && (f.Method == "" || f.Method == call.Method.String()) && (!f.Redrivable || call.IsRedrivable()) &&
+		f.getErrorFilter().Matches(call.Error) &&
 		call.CreatedAt.Time().After(f.CreatedAfter) && (f.CreatedBefore.IsZero() || call.CreatedAt.Time().Before(f.CreatedBefore))
 }
 

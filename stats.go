@@ -29,6 +29,7 @@ func (k *Kernel) GetRunActivities(ctx context.Context, ids ...CallID) (map[CallI
 //	Step          string    // the name of the running step of Do, or ""
 //	StepStartedAt time.Time
 //	Signals       []string  // the names of the signals for which it waits
+//	IsPaused      bool      // a pause keeps it from starting or resuming
 type RunActivity = base.RunActivity
 
 // ModeWaiting is the mode in [Stats] of an instance that waits for a majority of its replicas.
@@ -53,6 +54,7 @@ const ModeWaiting = base.ModeWaiting
 //	PendingTimers  int               // timers, and unsent calls that have a start time or a deadline ahead
 //	PendingHooks   int               // finished calls and fired timers whose hook has yet to commit
 //	HeldRuns       int               // runs that HoldRuns keeps from starting or resuming, apart from those that wait on disk
+//	Pauses         []Pause
 //	Events         map[string]uint64 // the total of each protocol event, such as "duplicate_refused"
 //	Storage        StorageStats
 //	Methods        []MethodStats
@@ -165,6 +167,7 @@ type StorageStats = base.StorageStats
 //	CallDuration   Histogram // from a call's creation to its final state
 //	RunsFinished   FinalCounts
 //	OpenRuns       int
+//	IsPaused       bool      // a pause keeps this instance from starting the handler
 //	ActiveAttempts int       // hold a concurrency slot
 //	FailingHooks   int       // have failed at least once and have not committed
 //

@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Open runs keep failing, or do not fit the deployed code. `callkernel calls list --problem suspended` shows the reason, and the caller's log names a rejected child.
+      - alert: CallkernelMethodPaused
+        expr: callkernel_paused > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.method }} has been paused for an hour. `callkernel status` shows by whom and why."
       - alert: CallkernelCompensationsFailing
         expr: callkernel_failing_compensations > 0
         for: 5m

@@ -49,6 +49,7 @@ var (
 	retryingRunsMetric  = declareMetric("retrying_runs", "Open runs whose handler has failed three or more times in a row.", "method")
 	suspendedRunsMetric = declareMetric("suspended_runs",
 		"Open runs that keep failing without a retry limit, or do not fit the deployed code.", "method")
+	pausedMetric               = declareMetric("paused", "1 while a pause keeps the instance from starting the handler.", "method")
 	suspendedHooksMetric       = declareMetric("suspended_hooks", "Failing hooks whose payload does not fit the deployed code.", "method")
 	failingCompensationsMetric = declareMetric("failing_compensations", "Calls of compensations that are being retried.", "method")
 
@@ -135,6 +136,7 @@ func (s metricSink) addMethod(stats *callkernel.MethodStats) {
 	s.addFinalCounts(runsFinishedMetric, stats.RunsFinished, stats.Method)
 	s.addGauge(openRunsMetric, float64(stats.OpenRuns), stats.Method)
 	s.addGauge(activeAttemptsMetric, float64(stats.ActiveAttempts), stats.Method)
+	s.addFlag(pausedMetric, stats.IsPaused, stats.Method)
 	s.addGauge(failingHooksMetric, float64(stats.FailingHooks), stats.Method)
 	s.addGauge(retryingRunsMetric, float64(stats.RetryingRuns), stats.Method)
 	s.addGauge(suspendedRunsMetric, float64(stats.SuspendedRuns), stats.Method)

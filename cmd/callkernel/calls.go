@@ -24,12 +24,12 @@ func newCallsListCommand(c *cli) *cobra.Command {
 	var problem string
 	command := &cobra.Command{
 		Use:   "list",
-		Short: "List open calls, oldest first; with a final --state, a label or a key, newest first",
+		Short: "List open calls, oldest first; with a final --state, an error code, a label or a key, newest first",
 		Example: "  callkernel calls list --older-than 5m\n  callkernel calls list --state failed --method 'payments.*'\n" +
 			"  callkernel calls list --label booking=B-1207",
 		Args: cobra.NoArgs,
 		PreRun: func(command *cobra.Command, _ []string) {
-			if isChanged := command.Flags().Changed; slices.ContainsFunc(searchFlagNames, isChanged) && !isChanged("state") {
+			if isChanged := command.Flags().Changed; !isChanged("state") && (slices.ContainsFunc(searchFlagNames, isChanged) || isChanged("error-code")) {
 				flags.stateNames = []string{"all"}
 			}
 		},

@@ -12,14 +12,16 @@ import (
 
 // filterFlags are the flags that select records.
 type filterFlags struct {
-	filter     adminapi.Filter
-	stateNames []string
-	labels     []string
+	filter                         adminapi.Filter
+	stateNames                     []string
+	labels                         []string
+	errorCodes, excludedErrorCodes []string
 }
 
 var (
 	searchFlagNames = []string{"label", "routing-key", "idempotency-key", "search"}
-	filterFlagNames = append([]string{"state", "method", "peer", "older-than", "newer-than"}, searchFlagNames...)
+	errorFlagNames  = []string{"error-code", "exclude-error-code"}
+	filterFlagNames = slices.Concat([]string{"state", "method", "peer", "older-than", "newer-than"}, searchFlagNames, errorFlagNames)
 )
 
 func (f *filterFlags) registerFlags(command *cobra.Command) {
@@ -36,6 +38,8 @@ func (f *filterFlags) registerConditionFlags(command *cobra.Command) {
 	flags.StringVar(&f.filter.Peer, "peer", "", "select calls to, or runs from, this `INSTANCE`")
 	flags.DurationVar(&f.filter.MinAge, "older-than", 0, "select calls created at least this long ago")
 	flags.DurationVar(&f.filter.MaxAge, "newer-than", 0, "select calls created at most this long ago")
+	flags.StringSliceVar(&f.errorCodes, "error-code", nil, "select calls whose latest error has one of these `CODES`")
+	flags.StringSliceVar(&f.excludedErrorCodes, "exclude-error-code", nil, "omit calls whose latest error has one of these `CODES`")
 	flags.StringArrayVar(&f.labels, "label", nil, "select calls with the label `NAME=VALUE`; can be repeated")
 	flags.StringVar(&f.filter.RoutingKey, "routing-key", "", "select calls with this routing `KEY`")
 	flags.StringVar(&f.filter.IdempotencyKey, "idempotency-key", "", "select calls with this idempotency `KEY`")
@@ -45,6 +49,7 @@ func (f *filterFlags) registerConditionFlags(command *cobra.Command) {
 // buildFilter selects timers only by their name or as in doubt, since they are old and open by design.
 func (f *filterFlags) buildFilter(c *cli) (adminapi.Filter, error) {
 	filter := f.filter
+	filter.ErrorCodes, filter.ExcludedErrorCodes = parseCodes(f.errorCodes), parseCodes(f.excludedErrorCodes)
 	if err := c.rejectServiceAsPeer(filter.Peer); err != nil {
 		return filter, err
 	}
@@ -98,4 +103,11 @@ func parseStates(name string) ([]base.State, error) {
 		states := make([]base.State, 1)
 		return states, states[0].UnmarshalText([]byte(name))
 	}
+}
+
+func parseCodes(texts []string) (codes []base.Code) {
+	for _, text := range texts {
+		codes = append(codes, base.Code(strings.TrimSpace(text)))
+	}
+	return codes
 }

@@ -133,7 +133,7 @@ func (f *initFlags) initService(ctx context.Context, s *session, snapshot *direc
 			return result, err
 		}
 	}
-	if err := checkAdminAddresses(snapshot, name); err != nil {
+	if err := cmp.Or(checkAdminAddresses(snapshot, name), s.checkNoPauseIsEvaded(ctx, snapshot, name, previous)); err != nil {
 		return result, err
 	}
 	service, _ := adminapi.Deployment{Services: s.knownServices}.GetService(name)

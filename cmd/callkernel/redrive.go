@@ -26,10 +26,12 @@ func newRedriveCommand(c *cli) *cobra.Command {
 		Short: "Retry failed calls as new calls, by id or by filter",
 		Long: `Retry failed calls as new calls, by id or by filter. A long handler keeps the steps and children whose effect
 still stands. A call is re-driven at most once, so the command can be repeated. A filter needs --dry-run or --yes.
-It skips a compensation that has an OnResult hook, which may have replaced it. Only an id re-drives one.`,
-		Example: "  callkernel redrive 9f3c0a1b5d7e2f48-1207\n  callkernel redrive --service booking --label customer=acme --newer-than 6h --yes",
-		Args:    flags.validateArgs,
-		RunE:    c.runChange(flags.redriveCalls),
+It skips a compensation that has an OnResult hook, which may have replaced it. Only an id re-drives one.
+It skips terminated calls unless it has --error-code terminated.`,
+		Example: "  callkernel redrive 9f3c0a1b5d7e2f48-1207\n  callkernel redrive --service booking --label customer=acme --newer-than 6h --yes\n" +
+			"  callkernel redrive --method payments.charge --exclude-error-code card_declined --yes",
+		Args: flags.validateArgs,
+		RunE: c.runChange(flags.redriveCalls),
 	}
 	flags.registerConditionFlags(command)
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the selected calls and change nothing")

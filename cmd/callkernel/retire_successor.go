@@ -53,6 +53,7 @@ func (f *retireFlags) createSuccessor(ctx context.Context, s *session, lost admi
 		return "", err
 	}
 	s.printNotice("Instance %s runs with an empty database.", lost.Name)
+	s.copyPauses(ctx, lost)
 	return result.Lock, nil
 }
 

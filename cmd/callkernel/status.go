@@ -51,6 +51,7 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 		for _, node := range unhealthyNodes {
 			p.printLine("Node %s of %s: %s", cmp.Or(node.Node, "list"), node.Service, describeNodeProblem(node))
 		}
+		printPauses(p, status.Pauses, s.selected)
 		printFormatGates(p, status.Nodes)
 		p.printLine("%d healthy, %d with problems, %d without an answer", len(s.selected)-len(unhealthy), len(unhealthy)-len(failures), len(failures))
 	}), s.checkFailures(failures))
@@ -86,6 +87,9 @@ func printInstances(p *printer, instances []adminapi.InstanceStatus) {
 		summary, state := instance.Result, string(instance.Result.Mode)
 		if summary.Draining {
 			state += ",draining"
+		}
+		if len(summary.Pauses) > 0 {
+			state += ",paused"
 		}
 		if summary.Mode == base.ModeWaiting {
 			printRow("", instance.Instance, state, leader, copies, lag, "", "", "", "", "", "", strings.Join(summary.Problems, "; "))

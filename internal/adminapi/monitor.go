@@ -17,6 +17,7 @@ type Status struct {
 	Instances []InstanceStatus `json:"instances"`
 	Nodes     []NodeStatus     `json:"nodes"`
 	Schedules []Schedule       `json:"schedules"`
+	Pauses    PauseList        `json:"pauses,omitzero"`
 	Problem   string           `json:"problem,omitzero"`
 }
 
@@ -89,7 +90,7 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 		return InstanceStatus{Reply: Reply[Summary]{target.Name, summary, convertError(err)}, Service: target.Service, Age: age}
 	})
 	group.Wait()
-	status.Schedules = listSchedules(status.Instances)
+	status.Schedules, status.Pauses = listSchedules(status.Instances), listPauses(status.Instances)
 	groups := GroupReplicas(status.Nodes)
 	for index := range status.Instances {
 		if replicas := groups[status.Instances[index].Instance]; len(replicas) > 0 {

@@ -53,6 +53,9 @@ var statusCodes = map[base.Code]int{
 	base.CodeInvalidArgument:  http.StatusBadRequest,
 	base.CodePayloadTooLarge:  http.StatusRequestEntityTooLarge,
 	base.CodePermissionDenied: http.StatusForbidden,
+	base.CodeUnknownMethod:    http.StatusNotFound,
+	base.CodeCallFinished:     http.StatusConflict,
+	base.CodeNotReady:         http.StatusServiceUnavailable,
 	base.CodeUnknownCall:      http.StatusNotFound,
 	base.CodeExpired:          http.StatusGone,
 	base.CodeFenced:           http.StatusServiceUnavailable,
@@ -112,6 +115,9 @@ func (s Server) NewHandler() http.Handler {
 		cancelRoute:               serveChange(s, Controller.CancelCalls),
 		holdRoute:                 serveChange(s, Controller.HoldRuns),
 		releaseRoute:              serveChange(s, Controller.ReleaseHolds),
+		pauseRoute:                serveChange(s, Controller.Pause),
+		resumeRoute:               serveChange(s, Controller.Resume),
+		terminateRoute:            serveChange(s, Controller.TerminateRun),
 		redriveRoute:              serveChange(s, Controller.RedriveCalls),
 		drainRoute:                serveChange(s, Controller.Drain),
 		retryRoute:                serveChange(s, Controller.RetryHooks),
@@ -238,6 +244,9 @@ func serveChange[Body, Result any](s Server, change func(Controller, context.Con
 		target, err := s.parseRequest(request, &body)
 		if err != nil {
 			return nil, err
+		}
+		if attributed, isAttributed := any(&body).(interface{ setOperator(name string) }); isAttributed {
+			attributed.setOperator(operator)
 		}
 		result, err := change(target.Controller, request.Context(), body)
 		s.Logger.Info("operator request", "operator", operator, "path", request.URL.Path, "instance", target.Name, "request", body, "error", err)

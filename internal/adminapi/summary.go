@@ -46,6 +46,7 @@ type Summary struct {
 	FailingCompensations int `json:"failing_compensations"`
 
 	Schedules []base.ScheduleStats `json:"schedules,omitzero"`
+	Pauses    []base.Pause         `json:"pauses,omitzero"`
 
 	// Archive is nil unless the instance has one.
 	Archive *base.ArchiveStats `json:"archive,omitzero"`
@@ -59,7 +60,7 @@ func Summarize(stats base.Stats) Summary {
 	summary := Summary{
 		Instance: stats.Instance, Service: stats.Service, Mode: stats.Mode, Started: stats.Started, OwnedShards: stats.OwnedShards,
 		Draining: stats.Draining, OpenedAt: stats.OpenedAt, DatabaseBytes: stats.Storage.DatabaseBytes, Schedules: stats.Schedules,
-		FormerOwners: stats.FormerOwners,
+		FormerOwners: stats.FormerOwners, Pauses: stats.Pauses,
 	}
 	for _, method := range stats.Methods {
 		summary.BacklogCalls += method.BacklogCalls

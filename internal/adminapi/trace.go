@@ -32,6 +32,8 @@ type Trace struct {
 	// Only the root has the remaining fields, and Cancel only while it is open.
 	Timeline []Event       `json:"timeline,omitzero"`
 	Cancel   *CancelAdvice `json:"cancel,omitzero"`
+	// Termination has the consequences of terminating the run, while that is open.
+	Termination []string `json:"termination,omitzero"`
 
 	// isCalleeUnknown says that Callee is nil although the callee may have a run.
 	isCalleeUnknown bool
@@ -41,11 +43,14 @@ type Trace struct {
 	submittedCallErr error
 }
 
+// IsCalleeUnknown reports whether Callee is nil although the callee may have a run.
+func (t *Trace) IsCalleeUnknown() bool { return t.isCalleeUnknown }
+
 // TraceCall finds a call among candidates, and follows it and its children through the fleet.
 func (f Fleet) TraceCall(ctx context.Context, candidates Fleet, id base.CallID, withPayloads bool) (*Trace, error) {
 	trace, err := (&tracer{fleet: f}).traceFromID(ctx, candidates, id, withPayloads)
 	if err == nil {
-		trace.Timeline, trace.Cancel = trace.buildTimeline(), trace.adviseCancel()
+		trace.Timeline, trace.Cancel, trace.Termination = trace.buildTimeline(), trace.adviseCancel(), trace.adviseTermination()
 	}
 	return trace, err
 }
@@ -118,6 +123,11 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 	record := cmp.Or(trace.Caller, trace.Callee)
 	trace.CallID, trace.Method, trace.State = record.CallID, record.Method, record.State
 	trace.Diagnosis = trace.diagnoseCall()
+	if call := trace.Caller; trace.Callee == nil && call.State == base.StatePending && call.Kind == KindCall && !trace.isCalleeUnknown {
+		if clause := t.describeCalleePause(ctx, call); clause != "" {
+			trace.Diagnosis += "; " + clause
+		}
+	}
 	return trace
 }
 

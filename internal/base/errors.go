@@ -26,6 +26,7 @@ const (
 	CodeTooManySignals      Code = "too_many_signals"
 	CodeDeadlock            Code = "deadlock"
 	CodeRedriveRefused      Code = "redrive_refused"
+	CodeTerminated          Code = "terminated"
 	CodeCancelled           Code = "cancelled"
 	CodeDeadlineExceeded    Code = "deadline_exceeded"
 	CodeInDoubt             Code = "in_doubt"

@@ -32,6 +32,8 @@ type Stats struct {
 	PendingHooks int `json:"pending_hooks"`
 	// HeldRuns counts the runs that a hold keeps from starting or resuming, apart from those that wait on disk.
 	HeldRuns int `json:"held_runs,omitzero"`
+	// Pauses lists the stored pauses, oldest first.
+	Pauses []Pause `json:"pauses,omitempty"`
 	// Events holds the total of each protocol event, such as "duplicate_refused". It has the same
 	// keys on every instance.
 	Events  map[string]uint64 `json:"events"`
@@ -69,6 +71,8 @@ type MethodStats struct {
 
 	RunsFinished FinalCounts `json:"runs_finished"`
 	OpenRuns     int         `json:"open_runs"`
+	// IsPaused says that a pause keeps this instance from starting the handler.
+	IsPaused bool `json:"paused,omitzero"`
 	// ActiveAttempts hold a concurrency slot.
 	ActiveAttempts int `json:"active_attempts"`
 	// FailingHooks have failed at least once and have not committed.
@@ -148,6 +152,6 @@ type RunActivity struct {
 	Signals []string
 	// Calls are those for which the handler waits, other than as its children.
 	Calls []CallID
-	// IsHeld says that a hold keeps the handler from starting or resuming.
-	IsHeld bool
+	// IsHeld says that a hold keeps the handler from starting or resuming, and IsPaused that a pause does.
+	IsHeld, IsPaused bool
 }

@@ -61,9 +61,9 @@ func (i *Inspector) GetStats(ctx context.Context) (base.Stats, error) {
 	}
 	counts := recordCounts{methods: map[string]base.MethodStats{}, peers: map[string]base.PeerStats{}}
 	q := i.newQuery(ctx)
-	err = q.runInSnapshot(func() error { return q.countRecords(counts) })
+	err = q.runInSnapshot(func() error { return q.countRecords(&counts) })
 	delete(counts.peers, "")
-	stats.Methods, stats.Peers = listValuesByKey(counts.methods), listValuesByKey(counts.peers)
+	stats.Methods, stats.Peers, stats.Pauses = listValuesByKey(counts.methods), listValuesByKey(counts.peers), counts.pauses
 	return stats, err
 }
 
@@ -90,8 +90,13 @@ func (i *Inspector) describeFile() (base.Stats, error) {
 	return stats, err
 }
 
-func (q *query) countRecords(counts recordCounts) error {
+func (q *query) countRecords(counts *recordCounts) error {
 	snapshot, err := q.reader.ReadSnapshot()
+	for _, hold := range snapshot.Holds {
+		if hold.Pause != nil {
+			counts.pauses = append(counts.pauses, hold.Pause.Describe())
+		}
+	}
 	for _, channel := range snapshot.Channels {
 		counts.peers[channel.Peer] = base.PeerStats{Instance: channel.Peer, Incarnation: channel.Incarnation.String(), Retired: channel.Retired}
 	}
@@ -124,10 +129,11 @@ func (q *query) countRecords(counts recordCounts) error {
 type recordCounts struct {
 	methods map[string]base.MethodStats
 	peers   map[string]base.PeerStats
+	pauses  []base.Pause
 }
 
 // addEntry counts a resident record, or the first of backlogCalls waiting calls.
-func (c recordCounts) addEntry(entry *entry, backlogCalls int) {
+func (c *recordCounts) addEntry(entry *entry, backlogCalls int) {
 	method, peer := c.methods[entry.Method], c.peers[entry.Peer]
 	method.Method, peer.Instance = entry.Method, entry.Peer
 	if entry.Kind == adminapi.KindRun {

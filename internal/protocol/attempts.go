@@ -124,6 +124,9 @@ func (a *Attempt) getEndCause() error {
 	if a.run.State == base.StateCancelled && a.kind == LongHandler {
 		return errCallCancelled
 	}
+	if r := a.run; r.State == base.StateFailed && r.Error != nil && r.Error.Code == base.CodeTerminated && a.kind == LongHandler {
+		return errRunTerminated
+	}
 	return cmp.Or(a.cause, errAttemptEnded)
 }
 

@@ -61,7 +61,7 @@ func (m *Machine) GetStats() base.Stats {
 	owned := m.getOwnedShards()
 	stats.OwnedShards, stats.ShardHandoff = owned.String(), cmp.Or(m.describeShardConflict(), m.describeUnlistedFormerOwner())
 	stats.FormerOwners = m.listFormerOwnerNames()
-	stats.HeldRuns = m.countHeldRuns()
+	stats.HeldRuns, stats.Pauses = m.countHeldRuns(), m.ListPauses()
 	stats.NextTimerAt, stats.Schedules = m.readNextDueTime().Time(), m.getScheduleStats()
 	for _, c := range m.calls {
 		if c.HasPendingHook() {
@@ -84,7 +84,7 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 		stats := target.stats
 		stats.Method, stats.ActiveAttempts = target.name.String(), target.tasks.CountUsedSlots()
 		stats.BoundCalls, stats.OpenRuns = target.evicted.Get().Calls, target.evicted.Get().Runs
-		stats.SuspendedRuns = len(target.suspendedChildren)
+		stats.SuspendedRuns, stats.IsPaused = len(target.suspendedChildren), m.isMethodPaused(target.name)
 		byMethod[target] = &stats
 	}
 	for _, q := range m.backlog.ListQueues() {

@@ -49,10 +49,12 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 	for _, r := range m.runs {
 		switch {
 		case r.State.IsFinal() || !isRequested[r.CallID]:
-		case r.current == nil && m.isHeld(r):
+		case r.current == nil && m.isHeldForCancel(r):
 			activities[r.CallID] = base.RunActivity{IsHeld: true}
 		case r.Wait != nil && len(r.Wait.Signals) > 0:
 			activities[r.CallID] = base.RunActivity{Signals: slices.Clone(r.Wait.Signals)}
+		case m.isPaused(r):
+			activities[r.CallID] = base.RunActivity{IsPaused: true}
 		case r.current != nil:
 			var activity base.RunActivity
 			for _, wait := range r.current.waits {

@@ -14,6 +14,17 @@ func codeHold(c *binenc.Coder, hold *record.Hold) {
 	binenc.String(c, &hold.Name)
 	binenc.Int(c, &hold.ExpiresAt)
 	binenc.Slice(c, &hold.CallIDs, (*binenc.Coder).CallID)
+	if len(hold.CallIDs) > 0 {
+		return
+	}
+	if c.IsDecoding() {
+		hold.Pause = &record.Pause{}
+	}
+	binenc.String(c, &hold.Pause.Method.Service)
+	binenc.String(c, &hold.Pause.Method.Name)
+	binenc.String(c, &hold.Pause.Reason)
+	binenc.String(c, &hold.Pause.Operator)
+	binenc.Int(c, &hold.Pause.PausedAt)
 }
 
 // SaveHold implements record.HoldStorage.

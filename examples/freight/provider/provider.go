@@ -2,6 +2,7 @@
 package provider
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -9,8 +10,15 @@ import (
 	_ "modernc.org/sqlite" // The driver of database/sql.
 )
 
-// DeclinedCard is the card for which every charge fails.
-const DeclinedCard = "declined"
+// The cards that show failures.
+const (
+	// DeclinedCard is the card for which every charge fails.
+	DeclinedCard = "declined"
+	// ClosedCard is the card whose account closes after a charge, so that every refund fails.
+	ClosedCard = "closed"
+)
+
+var errAccountClosed = errors.New("the account is closed")
 
 // ErrDeclined means that the provider refused a charge and took no money.
 var ErrDeclined = errors.New("charge declined")
@@ -41,7 +49,8 @@ func OpenLedger(path string) (Ledger, error) {
 	}
 	database.SetMaxOpenConns(1)
 	if _, err := database.Exec(`PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
-		CREATE TABLE IF NOT EXISTS charges (key TEXT PRIMARY KEY, booking TEXT, cents INTEGER, is_refunded BOOLEAN)`); err != nil {
+		CREATE TABLE IF NOT EXISTS charges (key TEXT PRIMARY KEY, booking TEXT, cents INTEGER, is_refunded BOOLEAN);
+		CREATE TABLE IF NOT EXISTS closed_accounts (key TEXT PRIMARY KEY)`); err != nil {
 		return Ledger{}, errors.Join(err, database.Close())
 	}
 	return Ledger{database}, nil
@@ -58,11 +67,18 @@ func (l Ledger) Charge(_ context.Context, key string, payment Payment) error {
 	if isRefunded {
 		return ErrDeclined
 	}
+	if err == nil && payment.Card == ClosedCard {
+		_, err = l.Exec("INSERT OR IGNORE INTO closed_accounts VALUES (?)", key)
+	}
 	return err
 }
 
 // Refund implements API.
 func (l Ledger) Refund(_ context.Context, key string) error {
+	var isClosed bool
+	if err := l.QueryRow("SELECT EXISTS (SELECT 1 FROM closed_accounts WHERE key = ?)", key).Scan(&isClosed); err != nil || isClosed {
+		return cmp.Or(err, errAccountClosed)
+	}
 	_, err := l.Exec("INSERT INTO charges (key, is_refunded) VALUES (?, TRUE) ON CONFLICT DO UPDATE SET is_refunded = TRUE", key)
 	return err
 }

@@ -25,7 +25,8 @@ function renderTrace(trace, withPayloads, source) {
       createElement("span", { class: "actions" },
         !withPayloads && createLink({ call: trace.call_id, payloads: true }, "Show payloads"),
         createRedriveButton([caller], () => source.reload()),
-        cancel?.possible && createButton("Cancel call", () => confirmCancel(trace, source), "bad"))),
+        cancel?.possible && createButton("Cancel call", () => confirmCancel(trace, source), "bad"),
+        !cancel?.possible && trace.termination && createButton("Terminate run", () => confirmTermination(trace, source), "bad"))),
     createBanner("diagnosis", trace.needs_attention ? "bad" : getTone(trace.state), createText(trace.diagnosis),
       caller?.compensates && createNote("It undoes call ", createCallLink(caller.compensates), "."),
       caller?.redrives && createNote("It re-drives call ", createCallLink(caller.redrives), "."),
@@ -57,6 +58,20 @@ function confirmCancel({ method, call_id, caller, cancel }, source) {
       const [result] = await sendRequest("cancel", { instance: caller.instance }, { call_ids: [call_id], wait_ns: cancelWaitNs });
       source.reload();
       return describeCancel[result.outcome](result);
+    },
+  });
+}
+
+function confirmTermination({ method, call_id, callee, termination }, source) {
+  confirmChange({
+    title: `Terminate ${method} ${call_id}?`,
+    consequences: termination,
+    confirmLabel: "Confirm termination",
+    apply: async () => {
+      const { outcome, state } = await sendRequest("terminate", { instance: callee.instance }, { call_id, run_id: callee.run_id });
+      source.reload();
+      if (outcome === "terminated") return { tone: "good", content: "The run is terminated. The call's page shows what stands of it." };
+      return { tone: "warning", content: `The run had already finished as ${state}, so nothing has changed.` };
     },
   });
 }

@@ -32,7 +32,7 @@ function explainContradiction({ state, kind, problem, search, label }) {
 }
 
 function buildFilter(route) {
-  const { state, kind, method, peer, problem, search, label } = completeRoute(route);
+  const { state, kind, method, peer, problem, search, label, error_code } = completeRoute(route);
   const states = { open: openStates, all: [...openStates, ...finalStates] }[state] ?? [state];
   // Timers are old and open by design, so they are listed only by name, as in doubt, or for their hook.
   const listsTimers = kind !== "run" && (method?.startsWith("timer:") || state === "in_doubt" || problem === "hook");
@@ -40,7 +40,8 @@ function buildFilter(route) {
   const condition = problem === "hook" ? { failing_hook: true } : { problem };
   const [labelName, ...labelValue] = label?.split("=") ?? [];
   const labels = label && { [labelName]: labelValue.join("=") };
-  return { kinds, states, method, peer, ...condition, search, labels, newest_first: states.some((name) => finalStates.includes(name)) };
+  const error_codes = error_code?.split(",").map((code) => code.trim());
+  return { kinds, states, method, peer, ...condition, search, labels, error_codes, newest_first: states.some((name) => finalStates.includes(name)) };
 }
 
 export const loadRecords = (route, limit, cursors) => sendRequest("calls/list",
@@ -116,6 +117,7 @@ function createFilterForm(route) {
     createInput("search", "Key or label value"),
     createInput("label", "Label", "name=value"),
     createInput("method", "Method", "payments.*"),
+    createInput("error_code", "Error code"),
     createInput("service", "In service"),
     createInput("instance", "In instance"),
     createInput("peer", "Other instance"),
@@ -133,7 +135,7 @@ export function createRecordTable({ records, truncated, failures }, selection) {
     isIncomplete ? createNote(`None so far; ${gap}.`) : createTable(records, getRecordKey, {
       Call: (record) => [selection?.createCheckbox(record), createCallLink(record.call_id)],
       Method: (record) => record.method,
-      State: (record) => createBadge(record.suspended ? "suspended" : record.state),
+      State: (record) => createBadge(["paused", "suspended"].find((flag) => record[flag]) ?? record.state),
       Caller: (record) => (record.kind === "run" ? record.peer : record.instance),
       Callee: (record) => (record.kind === "run" ? record.instance : record.peer),
       Age: (record) => formatAge(record.created_at),

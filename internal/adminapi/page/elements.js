@@ -7,7 +7,7 @@ const maxTextLength = 280;
 const labelsByTone = {
   good: ["active", "connected", "done", "leader", "firing"],
   accent: ["running", "sleeping"],
-  warning: ["pending", "draining", "unconfirmed", "retrying", "waiting", "stale", "learner"],
+  warning: ["pending", "draining", "paused", "unconfirmed", "retrying", "waiting", "stale", "learner"],
   bad: ["failed", "in_doubt", "quarantined", "fenced", "unreachable", "permission_denied", "stopped", "suspended", "no_majority", "not_firing"],
 };
 

@@ -2,6 +2,7 @@
 import { createElement } from "./dom.js";
 import { createBadge, createCard, createInstanceLink, createNote, createServiceLink, createTable, createText } from "./elements.js";
 import { formatRelativeTime, formatTime } from "./format.js";
+import { createPauseButton, createPausesCard } from "./pauses.js";
 import { RateHistory } from "./plots.js";
 import {
   createCopies, createCount, createCounters, createSchedulesCard, createStateBadge, createStatusSource, describeProblems, describeSilence,
@@ -15,16 +16,18 @@ const maxFailovers = 10;
 export function createFleetView(service) {
   const rates = new RateHistory();
   const source = createStatusSource({ service }, rates);
-  return { sources: [source], render: () => source.render((status) => renderStatus(status, service, rates)) };
+  return { sources: [source], render: () => source.render((status) => renderStatus(status, service, rates, () => source.reload())) };
 }
 
-function renderStatus(status, service, rates) {
+function renderStatus(status, service, rates, reload) {
   const { instances, nodes, members } = status;
   const describeAnswers = (targets, noun) => `${targets.filter(hasAnswered).length} of ${targets.length} ${noun}`;
   return [
     createElement("h1", {}, service ?? "Fleet",
-      createElement("small", { class: "muted" }, `${describeAnswers(instances, "instances")} answer, and ${describeAnswers(nodes, "nodes")}`)),
+      createElement("small", { class: "muted" }, `${describeAnswers(instances, "instances")} answer, and ${describeAnswers(nodes, "nodes")}`),
+      service && createElement("span", { class: "actions" }, createPauseButton(service, undefined, reload))),
     createProblemsCard(status),
+    createPausesCard(status.pauses, reload),
     createCounters(instances, { service }, status.absent_count),
     rates.createPlots(),
     members ? createNodesCard(nodes) : createServicesCard(status),

@@ -6,6 +6,7 @@ import {
   createBadge, createBanner, createButton, createCallLink, createCard, createCountLink, createLink, createServiceLink, createTable, createText,
 } from "./elements.js";
 import { formatAge, formatError, sumValues } from "./format.js";
+import { createPauseButton, createPausesCard } from "./pauses.js";
 import { RateHistory } from "./plots.js";
 import { Source } from "./source.js";
 import {
@@ -30,14 +31,15 @@ export function createInstanceView(instance) {
   const hooks = new Source(() => loadRecords({ instance, problem: "hook" }, previewLimit));
   const stats = new Source(() => sendRequest("stats", { instance }));
 
-  const renderDetails = ({ instances, schedules }) => [
+  const renderDetails = ({ instances, schedules, pauses }) => [
+    createPausesCard(pauses, () => status.reload()),
     createCounters(instances, { instance }),
     rates.createPlots(),
     hooks.value?.records.length > 0 && createHooksCard(instance, hooks),
     calls.render(),
     runs.render(),
     createCard("Peers", stats.render(({ peers }) => createPeersTable(instance, peers))),
-    createCard("Methods since the instance started on this node", stats.render(({ methods }) => createMethodsTable(instance, methods))),
+    createCard("Methods since the instance started on this node", stats.render((value) => createMethodsTable(value, () => status.reload()))),
     createSchedulesCard(schedules),
   ];
   return {
@@ -102,7 +104,7 @@ const createPeersTable = (instance, peers) => createTable(peers?.toSorted((a, b)
   "Last error": (peer) => createText(peer.last_error),
 });
 
-function createMethodsTable(instance, methods) {
+function createMethodsTable({ instance, service, methods }, reload) {
   const createColumn = (getCount, filter) => (stats) => createCountLink(getCount(stats), { instance, method: stats.method, ...filter });
   return createTable(methods, (stats) => stats.method, {
     Method: (stats) => stats.method,
@@ -116,5 +118,6 @@ function createMethodsTable(instance, methods) {
     "Keep failing": createColumn((stats) => stats.retrying_runs, { problem: "retrying" }),
     Suspended: createColumn((stats) => stats.suspended_runs, { problem: "suspended" }),
     "Active attempts": (stats) => stats.active_attempts,
+    "": ({ method, paused }) => (paused ? createBadge("paused") : method.startsWith(`${service}.`) && createPauseButton(service, method, reload)),
   });
 }

@@ -37,7 +37,7 @@ export const describeProblems = (instance) => describeSilence(instance) || insta
 export function createStateBadge({ error, age_ns, result }) {
   if (error || age_ns) return createBadge(error?.code ?? "stale");
   if (result.mode === "waiting") return createBadge("no_majority");
-  return createBadge(result.draining && result.mode === "active" ? "draining" : result.mode);
+  return createBadge((result.mode === "active" && ((result.draining && "draining") || (result.pauses && "paused"))) || result.mode);
 }
 
 const isLeader = (replica) => replica && replica.leader === replica.node;

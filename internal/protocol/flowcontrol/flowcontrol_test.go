@@ -134,7 +134,7 @@ func (m *model) stepCallee() {
 		})
 	}
 	writerLoad := WriterLoad{BatchSize: 512, BatchDuration: 5 * tick, CommitDuration: m.commitDuration}
-	load := Load{writerLoad, m.queues[wire.LaneFresh].Len(), m.queues[wire.LaneBacklog].Len()}
+	load := Load{WriterLoad: writerLoad, FreshTasks: m.queues[wire.LaneFresh].Len(), BacklogTasks: m.queues[wire.LaneBacklog].Len()}
 	m.peakQueue = max(m.peakQueue, load.FreshTasks+load.BacklogTasks)
 	m.admission.Reconcile(m.now, m.limits, load, m)
 	require.NoError(m.t, m.admission.CheckInvariants(m.limits))

@@ -86,14 +86,8 @@ func (h *holds) holdCall(key int) error {
 	var id callkernel.CallID
 	options := []callkernel.CallOption{callkernel.WithDelay(world.DrawElement(h.Random(), 0, 0, 10*time.Second))}
 	if err := h.retryRequest(func(ctx context.Context, process *cluster.Process) (err error) {
-		if process.Node != nil {
-			id, err = awaitVerdict.Submit(ctx, process.Node, strconv.Itoa(key), key, options...)
-			return err
-		}
-		return process.Kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-			id, err = awaitVerdict.Call(ctx, tx, key, append(slices.Clip(options), callkernel.WithIdempotencyKey(strconv.Itoa(key)))...)
-			return err
-		})
+		id, err = submitKey(ctx, process, awaitVerdict, key, options...)
+		return err
 	}); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
 	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations, earlyResultMutations, archiveMutations,
+	controlMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -35,6 +36,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(redriveMutations, m) {
 		return "redrive"
+	}
+	if slices.Contains(controlMutations, m) {
+		return "control"
 	}
 	if slices.Contains(holdMutations, m) {
 		return "holds"

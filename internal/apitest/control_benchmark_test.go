@@ -1,0 +1,79 @@
+package apitest_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func startBenchmarkPair(b *testing.B, register registration) (caller, callee *kerneltest.Node) {
+	cluster := kerneltest.NewCluster(b, "booking-1", "payments-1")
+	cluster.Context, cluster.Nodes[1].Register = b.Context(), register
+	cluster.Start()
+	return cluster.Nodes[0], cluster.Nodes[1]
+}
+
+// addCharges makes count calls in one transaction.
+func addCharges(caller *kerneltest.Node, count int, options ...callkernel.CallOption) []callkernel.CallID {
+	ids := make([]callkernel.CallID, count)
+	caller.Update(func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		for index := 0; index < count && err == nil; index++ {
+			ids[index], err = charge.Call(ctx, tx, index, options...)
+		}
+		return err
+	})
+	return ids
+}
+
+func waitForCharges(b *testing.B, caller *kerneltest.Node, ids []callkernel.CallID) {
+	for _, id := range ids {
+		_, err := charge.Wait(b.Context(), caller.Kernel, id)
+		require.NoError(b, err)
+	}
+}
+
+// BenchmarkCallsBesidePauses times 1,000 calls of a method that is not paused.
+func BenchmarkCallsBesidePauses(b *testing.B) {
+	for _, pauseCount := range []int{0, 10} {
+		b.Run(fmt.Sprint(pauseCount), func(b *testing.B) {
+			caller, callee := startBenchmarkPair(b, handleCharge)
+			for index := range pauseCount {
+				_, err := callee.Kernel.Pause(b.Context(), callkernel.PauseRequest{Method: fmt.Sprint("payments.other", index), Force: true})
+				require.NoError(b, err)
+			}
+			for b.Loop() {
+				waitForCharges(b, caller, addCharges(caller, 1000))
+			}
+		})
+	}
+}
+
+// BenchmarkControlOfWaitingRuns times a pause, a resume and a termination at a callee with 20,000 runs that sleep.
+func BenchmarkControlOfWaitingRuns(b *testing.B) {
+	caller, callee := startBenchmarkPair(b, handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		return run.Sleep(ctx, "sleep", time.Hour)
+	}))
+	ids := addCharges(caller, 20_000)
+	for _, id := range ids {
+		caller.WaitForState(id, callkernel.StateRunning)
+	}
+	b.Run("pause and resume", func(b *testing.B) {
+		for b.Loop() {
+			_, err := callee.Kernel.Pause(b.Context(), callkernel.PauseRequest{})
+			require.NoError(b, err)
+			_, err = callee.Kernel.Resume(b.Context(), "")
+			require.NoError(b, err)
+		}
+	})
+	b.Run("terminate", func(b *testing.B) {
+		for ; b.Loop(); ids = ids[:len(ids)-1] {
+			require.NoError(b, callee.Kernel.TerminateRun(b.Context(), callkernel.TerminateRequest{CallID: ids[len(ids)-1]}))
+		}
+	})
+}
