@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -62,6 +63,23 @@ func TestDrainDoesNotWaitForParentWithoutCompensation(t *testing.T) {
 	kerneltest.Call(booking, book, 7)
 	waitForEffects(t, payments, "charge", 7)
 	require.NoError(t, payments.Kernel.Drain(ctx))
+}
+
+func TestDrainDoesNotWaitForDelayedAckOfOwnCall(t *testing.T) {
+	t.Parallel()
+	for name, delay := range map[string]time.Duration{"finished before the drain": 0, "finished during the drain": 200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			ctx, nodes := newCluster(t, "payments-1")
+			node := nodes[0]
+			node.Environment.AdjustLimits = func(limits *base.Limits) { limits.AckDelay = time.Hour }
+			startNode(node, handleCharge)
+			if id := kerneltest.Call(node, charge, 1, callkernel.WithDelay(delay)); delay == 0 {
+				requireDone(t, node, charge, id, 1)
+			}
+			require.NoError(t, node.Kernel.Drain(ctx))
+			require.Equal(t, []int{1}, listEffects(t, node, "charge"))
+		})
+	}
 }
 
 func TestDrainWaitsForDelayedCallToSameInstance(t *testing.T) {

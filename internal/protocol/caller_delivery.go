@@ -294,7 +294,7 @@ func (m *Machine) queueAck(pending pendingAck) {
 	delayedCount := s.outbox.DelayAck(pending.ack)
 	delay := m.limits.AckDelay >> bits.Len(uint(delayedCount/fullDelayAcks))
 	switch {
-	case pending.isUrgent || delayedCount >= m.limits.BatchSize:
+	case pending.isUrgent || delayedCount >= m.limits.BatchSize || m.awaitsOwnAcks(s.peer):
 		m.scheduleFlush(s)
 	case !s.timer.isArmed() || m.now.Monotonic+delay < s.timer.at:
 		m.armTimer(&s.timer, delay, s)

@@ -64,10 +64,15 @@ func (m *Machine) StartDrain() error {
 		meta.Draining, meta.DrainStartedAfter = true, m.lastID
 	}
 	for _, p := range m.listPeers() {
-		m.touch(p)
+		if m.touch(p); m.awaitsOwnAcks(p) && p.session != nil {
+			m.scheduleFlush(p.session)
+		}
 	}
 	return nil
 }
+
+// awaitsOwnAcks reports whether p is this instance, and drains. No DrainNotice makes it send the acks that release its own runs.
+func (m *Machine) awaitsOwnAcks(p *peer) bool { return m.meta.Draining && p.name == m.self.Name }
 
 // CancelDrain undoes StartDrain. Peers learn of that from the next handshake.
 func (m *Machine) CancelDrain() error {
