@@ -18,6 +18,8 @@ import (
 const (
 	// operationTimeout bounds each commit or lookup, which waits while the instance has no leader.
 	operationTimeout = 15 * time.Second
+	// confirmationTimeout is how long the answer to a committed request waits for the callee of an unconfirmed call.
+	confirmationTimeout = 250 * time.Millisecond
 	// maxWait bounds the parameter "wait", and "timeout" of a query.
 	maxWait             = 5 * time.Minute
 	defaultQueryTimeout = 5 * time.Second
@@ -25,11 +27,13 @@ const (
 
 // call is the JSON form of a call.
 type call struct {
-	ID              callkernel.CallID `json:"id"`
-	Method          string            `json:"method"`
-	State           callkernel.State  `json:"state"`
-	Revision        uint64            `json:"revision"`
-	Attempt         int               `json:"attempt"`
+	ID     callkernel.CallID `json:"id"`
+	Method string            `json:"method"`
+	// IsUnconfirmed replaces State, Revision, Attempt and Progress.
+	IsUnconfirmed   bool              `json:"unconfirmed,omitempty"`
+	State           callkernel.State  `json:"state,omitzero"`
+	Revision        *uint64           `json:"revision,omitzero"`
+	Attempt         *int              `json:"attempt,omitzero"`
 	Progress        string            `json:"progress,omitempty"`
 	CancelRequested bool              `json:"cancel_requested,omitempty"`
 	RedrivenAs      callkernel.CallID `json:"redriven_as,omitzero"`
@@ -47,8 +51,26 @@ func runWithTimeout[T any](ctx context.Context, operation func(context.Context) 
 	return operation(ctx)
 }
 
+func (h *handler) readStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
+	return runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
+}
+
+// readStatusAfterCommit is readStatus, but does not wait for an unreachable callee. It returns an unconfirmed call with the state 0.
+func (h *handler) readStatusAfterCommit(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
+	confirmationCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if status, err := h.node.GetStatus(confirmationCtx, id); err == nil || confirmationCtx.Err() == nil {
+		return status, err
+	}
+	if status, err := h.readStatus(base.AllowUnconfirmedStatus(ctx), id); err != nil || status.State == 0 {
+		return status, err
+	}
+	return h.readStatus(ctx, id) // The previous read may have missed a later leader's re-drive.
+}
+
+// getStatus is readStatus for a call that the client of ctx may access.
 func (h *handler) getStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
-	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
+	status, err := h.readStatus(ctx, id)
 	// A call whose retention has ended has no client, so its id gets CodeExpired whoever asks.
 	if err == nil && (h.findResponseReader(status.Method) == nil || !canAccess(getClient(ctx), status)) || base.GetCode(err) == base.CodeUnknownCall {
 		return callkernel.Status{}, base.Errorf(base.CodeUnknownCall, "no exposed method has a call with id %s for this client", id)
@@ -67,8 +89,11 @@ func (h *handler) findCall(request *http.Request) (callkernel.Status, error) {
 
 func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (call, error) {
 	described := call{
-		ID: status.CallID, Method: status.Method, State: status.State, Revision: status.Revision, Attempt: status.Attempt, Progress: status.Progress,
+		ID: status.CallID, Method: status.Method, IsUnconfirmed: status.State == 0, State: status.State, Progress: status.Progress,
 		CancelRequested: status.CancelRequested, RedrivenAs: status.RedrivenAs, Error: convertError(status.Err),
+	}
+	if !described.IsUnconfirmed {
+		described.Revision, described.Attempt = &status.Revision, &status.Attempt
 	}
 	if status.State != callkernel.StateDone {
 		return described, nil
@@ -129,7 +154,7 @@ func (h *handler) serveSubmit(writer http.ResponseWriter, request *http.Request)
 
 // getSubmittedStatus checks no client: the key has shown that the call is this one's, also if an earlier release has stored none.
 func (h *handler) getSubmittedStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
-	status, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.Status, error) { return h.node.GetStatus(ctx, id) })
+	status, err := h.readStatusAfterCommit(ctx, id)
 	if err != nil {
 		return status, callReadError{err, id}
 	}
@@ -259,7 +284,7 @@ func (h *handler) cancelCall(ctx context.Context, status callkernel.Status) (cal
 			break
 		}
 		if err == nil {
-			status, err = h.getStatus(ctx, cancelID.CallID)
+			status, err = h.readStatusAfterCommit(ctx, cancelID.CallID)
 		}
 		if err != nil {
 			return status, err

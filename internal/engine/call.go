@@ -13,6 +13,8 @@ type Call struct {
 
 	// Callee is the instance that the call is bound to, or empty.
 	Callee string
+	// IsUnconfirmed is record.CallSummary.IsUnconfirmed. Only a wait for record.AnyRecord or for a wrong method or cancel returns such a call.
+	IsUnconfirmed bool
 }
 
 // Payloads selects the external payloads to load with a call, with one bit per slot.
@@ -37,6 +39,7 @@ func (c *Call) loadPayloads(reader store.Reader, payloads Payloads) (err error) 
 // fillCall copies record into call. Only the writer may call it.
 func (e *Engine) fillCall(call *Call, record *record.CallRecord, payloads Payloads) error {
 	call.CallRecord, call.Callee = *record, e.machine.GetPeerName(record.Channel)
+	call.IsUnconfirmed = e.machine.GetEarlyResults().IsUnconfirmed(record)
 	call.applyRevisionFloor(e.machine.GetFailureRevisionFloor())
 	return call.loadPayloads(store.NewReader(e.db), payloads)
 }
