@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,10 +14,8 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
-	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/analysis"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
-	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/supervisor"
 )
 
@@ -94,38 +91,19 @@ func TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck(t *testing.T) {
 	}
 	t.Parallel()
 	const file, hostCount = "testdata/replicated-hosts.yaml", 7
-	definition, err := scenario.Read(file)
-	require.NoError(t, err)
-	plan, err := scenario.NewPlan(definition, 1)
-	require.NoError(t, err)
-	require.NoError(t, plan.PlaceNodes(hostCount, 1))
+	plan := readPlan(t, file, hostCount)
 	replaced, _ := plan.GetNode("booking-1")
 	lost, _ := plan.GetNode("trucks-1")
 
-	hosts, release, err := loopback.ReserveAddresses(hostCount)
-	require.NoError(t, err)
-	defer release()
-	start := time.Now().Add(3 * time.Second)
-	directories, running := make([]string, hostCount), make([]*testbedProcess, hostCount)
-	startHost := func(index int) {
-		directories[index] = t.TempDir()
-		running[index] = startTestbed(t, "run", file, "--json", "--data-dir", directories[index], "--hosts", strings.Join(hosts, ","),
-			"--host-index", strconv.Itoa(index), "--start-at", start.Format(time.RFC3339Nano),
-			"--external-fault", strconv.Itoa(lost.HostIndex)+"@2s+4s")
-	}
-	for index := range hostCount {
-		startHost(index)
-	}
-	// An instance has observations once it has its replicas.
-	for _, planned := range plan.Instances {
-		waitForFile(t, filepath.Join(directories[planned.HostIndex], planned.Name, "observations*"))
-	}
-	time.Sleep(time.Until(start.Add(2 * time.Second)))
+	run := startOnHosts(t, file, hostCount, "--external-fault", strconv.Itoa(lost.HostIndex)+"@2s+4s")
+	directories, running := run.directories, run.hosts
+	time.Sleep(time.Until(run.startAt.Add(2 * time.Second)))
 	destroyedEpoch := waitForConfirmedCall(t, directories[replaced.HostIndex], replaced.Name).Epoch
 	running[lost.HostIndex].Kill()
 	running[replaced.HostIndex].Kill()
 	time.Sleep(time.Second) // The node exits when it notices that its supervisor has.
-	startHost(replaced.HostIndex)
+	directories[replaced.HostIndex] = t.TempDir()
+	run.startHost(replaced.HostIndex)
 
 	for index, host := range running {
 		if index != lost.HostIndex {

@@ -5,14 +5,12 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/analysis"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
@@ -112,30 +110,20 @@ func TestHostResumesAfterAKillAndSummariesMerge(t *testing.T) {
 		t.Skip("a run on several hosts has a fixed time to drain")
 	}
 	t.Parallel()
-	hosts, release, err := loopback.ReserveAddresses(4)
-	require.NoError(t, err)
-	defer release()
-	start := time.Now().Add(time.Second)
-	directories := []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
-	startHost := func(index int) *testbedProcess {
-		return startTestbed(t, "run", "testdata/steady.yaml", "--json", "--data-dir", directories[index],
-			"--hosts", strings.Join(hosts, ","), "--host-index", strconv.Itoa(index), "--start-at", start.Format(time.RFC3339Nano))
-	}
-	running := []*testbedProcess{startHost(0), startHost(1), startHost(2), startHost(3)}
-	waitForFile(t, filepath.Join(directories[3], instance.StartTimeFile))
-	time.Sleep(time.Until(start.Add(time.Second)))
-	running[3].Kill()
-	running[3] = startHost(3)
+	run := startOnHosts(t, "testdata/steady.yaml", 4)
+	time.Sleep(time.Until(run.startAt.Add(time.Second)))
+	run.hosts[3].Kill()
+	run.startHost(3)
 
 	var doneCount int64
-	for index, host := range running {
+	for index, host := range run.hosts {
 		doneCount += host.requireReport(t).CallsDone
-		require.NoError(t, os.Remove(filepath.Join(directories[index], instance.ManifestFile)))
+		require.NoError(t, os.Remove(filepath.Join(run.directories[index], instance.ManifestFile)))
 	}
-	merged := startTestbed(t, append([]string{"check", "--json"}, directories...)...).requireReport(t)
+	merged := startTestbed(t, append([]string{"check", "--json"}, run.directories...)...).requireReport(t)
 	require.Equal(t, doneCount, merged.CallsDone)
 	require.Equal(t, 1, merged.HostRestarts)
-	startTestbed(t, "check", directories[0]).requireFailure(t, "host 1 is missing")
+	startTestbed(t, "check", run.directories[0]).requireFailure(t, "host 1 is missing")
 }
 
 func TestInterruptRemovesTheTemporaryDirectory(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/callkerneltest"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -93,21 +94,37 @@ func TestCallWithoutKeyAvoidsStoppedInstance(t *testing.T) {
 	requireAllDone(t, nodes[0], charge, callRange(nodes[0], charge, 20))
 }
 
+// The test uses simulated time, because one slow sync of the healthy callee would divert calls too.
 func TestCallWithoutKeyAvoidsInstanceWhoseHandlerFailsQuickly(t *testing.T) {
 	const callCount = 40
-	_, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")
-	caller, healthy, broken := nodes[0], nodes[1], nodes[2]
-	startNode(healthy, handleCharge)
-	startNode(broken, func(k *callkernel.Kernel) {
-		charge.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, assert.AnError })
+	callkerneltest.Run(t, callkerneltest.Options{Seeds: 3, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		for index, err := range []error{nil, assert.AnError} {
+			sim.AddInstance("payments-"+strconv.Itoa(index), "payments", func(_ context.Context, k *callkernel.Kernel) error {
+				charge.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, err })
+				return nil
+			})
+		}
+		caller, doneCount := sim.AddInstance("booking-1", "booking", func(context.Context, *callkernel.Kernel) error { return nil }), 0
+		sim.Start()
+		for request := range callCount {
+			require.NoError(t, caller.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+				var id callkernel.CallID
+				require.NoError(t, k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+					id, err = charge.Call(ctx, tx, request)
+					return err
+				}))
+				for status, err := range k.WatchStatus(ctx, id) {
+					if err != nil || hasError(status) {
+						return err
+					}
+				}
+				doneCount++
+				return nil
+			}))
+		}
+		require.Greater(t, doneCount, callCount*3/4)
+		require.Less(t, doneCount, callCount)
 	})
-	startNode(caller)
-	for request := range callCount {
-		caller.WaitForStatus(kerneltest.Call(caller, charge, request), func(status callkernel.Status) bool {
-			return status.State == callkernel.StateDone || hasError(status)
-		})
-	}
-	require.Greater(t, len(listEffects(t, healthy, "charge")), callCount*3/4)
 }
 
 func TestSameInstanceAsFollowsEarlierCall(t *testing.T) {
