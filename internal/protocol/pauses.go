@@ -50,6 +50,7 @@ func (m *Machine) Pause(request *base.PauseRequest) (base.Pause, error) {
 	if err := cmp.Or(err, request.Validate(), m.CheckActive(), m.checkFormat8("pause")); err != nil {
 		return base.Pause{}, err
 	}
+	m.forceCommit() // A deposed leader must not answer from its outdated pauses.
 	holds := m.holds.list.Get()
 	if index := slices.IndexFunc(holds, matchPause(methodName)); index >= 0 {
 		return m.describePause(holds[index].Pause), nil
@@ -95,6 +96,7 @@ func (m *Machine) Resume(method string) (wasPaused bool, _ error) {
 	if err := cmp.Or(err, m.CheckActive()); err != nil {
 		return false, err
 	}
+	m.forceCommit() // As in Pause.
 	holds := m.holds.list.Get()
 	if methodName != "" && slices.ContainsFunc(holds, matchPause("")) && !slices.ContainsFunc(holds, matchPause(methodName)) {
 		return false, base.Errorf(base.CodeInvalidArgument, `%s has no pause of its own, and its whole service is paused; run "callkernel resume %s", `+

@@ -248,7 +248,8 @@ func (c *control) checkDuties() error {
 		expectedCounts := map[string]int{settleDuty.String(): 1, stampDuty.String(): 1, "aborted": 0, "compensated": 0}
 		if !isDone {
 			expectedCounts = map[string]int{
-				settleDuty.String(): 0, stampDuty.String(): stampCount, "aborted": min(d.status.Attempt, 1), "compensated": stampCount,
+				settleDuty.String(): 0, stampDuty.String(): stampCount, "aborted": max(min(d.status.Attempt, 1), stampCount),
+				"compensated": stampCount,
 			}
 			c.Counters["terminated_run_compensated"] += uint64(stampCount)
 		}
