@@ -18,6 +18,9 @@ const (
 	cpuProbeRetryDelay = 500 * time.Millisecond
 	// minSuspiciousWait is slownessMargin for the delays that start a probe.
 	minSuspiciousWait = 10 * time.Millisecond
+	// For cpuProbeBackoff after a probe, only a delay that makes the node slow by itself starts another. On saturated hosts, the noise of
+	// shorter ones would keep a third of the nodes probing.
+	cpuProbeBackoff = 2 * time.Minute
 )
 
 // cpuProbe has the results of the latest two probes, newest first.
@@ -36,7 +39,7 @@ func (p *cpuProbe) getOwnWait() time.Duration { return min(p.waits[0], p.waits[1
 // tickCPUProbe takes whether the score is much longer than its reference.
 func (n *Node) tickCPUProbe(now time.Duration, isSlower bool) {
 	h, probe, measureWait := &n.health, &n.health.cpuProbe, n.options.Environment.MeasureCPUWait
-	cpuDelay := h.CPUQueueing
+	cpuDelay := processorWaitsPerCommit * h.tickDelays.getMedian()
 	if slices.ContainsFunc(n.groups, func(g *group) bool { return g.writer != nil }) { // Received frames wait behind the instances' work.
 		cpuDelay += h.RoundTrip
 	}
@@ -45,7 +48,8 @@ func (n *Node) tickCPUProbe(now time.Duration, isSlower bool) {
 	if measureWait == nil || probe.isRunning || now < probe.dueAt {
 		return
 	}
-	isSuspicious := h.ReferenceScore > 0 && cpuDelay > slownessFactor*h.ReferenceScore+minSuspiciousWait
+	isSuspicious := h.ReferenceScore > 0 && cpuDelay > slownessFactor*h.ReferenceScore+minSuspiciousWait &&
+		(probe.dueAt == 0 || now > probe.dueAt+cpuProbeBackoff || IsMuchLonger(cpuDelay, h.ReferenceScore))
 	needsRepetition := probe.waits[0] > 2*slownessMargin && probe.waits[1] == 0
 	if !isSuspicious && !needsRepetition && !probe.wasRequested &&
 		!slices.ContainsFunc(n.peers, func(p *peer) bool { return n.hasCurrentScore(p) && p.needsCPUProbes }) {

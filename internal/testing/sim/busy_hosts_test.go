@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -91,5 +92,16 @@ func TestSilenceBetweenCongestedNodesMovesNothingUnlessItLasts(t *testing.T) {
 		}
 		f.callAllInstancesFor(40 * time.Second)
 		return f.waitUntilRunningOn(followers[1], 0)
+	})
+}
+
+func TestSlightlyLateTicksCauseFewCPUProbes(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		f.findPreferredMachine().TickDelay = 10 * time.Millisecond
+		f.callAllInstancesFor(100 * time.Second)
+		if count := f.Counters["cpu_probe"]; count != 1 {
+			return fmt.Errorf("the nodes made %d probes, expected 1", count)
+		}
+		return nil
 	})
 }
