@@ -80,6 +80,8 @@ type Engine struct {
 	signalPool   sync.Pool
 	stallMonitor stallMonitor
 	inputDelay   inputDelayMonitor
+	// yieldEnd is the argument of YieldUntil.
+	yieldEnd atomic.Int64
 	// submittedLookups belongs to the writer. Its keys are the first ids of the lookups.
 	submittedLookups map[base.CallID]*submittedLookup
 	// wasAvailable is set once the machine has allowed transactions.
