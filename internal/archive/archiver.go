@@ -105,6 +105,21 @@ func (a *Archiver) update(change func()) {
 
 func (a *Archiver) getTime() time.Duration { return a.options.Scheduler.Now().Monotonic }
 
+// ticks are the monotonic times that differ from phase by a multiple of period.
+type ticks struct{ period, phase time.Duration }
+
+// newTicks draws the phase. Instances start together, and their simultaneous uploads would delay calls once in each period.
+func (a *Archiver) newTicks(period time.Duration) ticks {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return ticks{period: period, phase: time.Duration(a.random.Int64N(int64(period)))}
+}
+
+// getNext returns the first tick that follows the monotonic time after.
+func (t ticks) getNext(after time.Duration) time.Duration {
+	return after + t.period - (after+t.period-t.phase)%t.period
+}
+
 // countWrite takes the results of putObject, and returns its error.
 func (a *Archiver) countWrite(byteCount int, err error) error {
 	if err == nil {
@@ -115,8 +130,10 @@ func (a *Archiver) countWrite(byteCount int, err error) error {
 
 func (a *Archiver) runMarkWriter() {
 	defer a.ended.Notify()
+	ticks := a.newTicks(markIntervalCount * a.options.Limits.Interval)
 	for isLast := false; !isLast && a.lifetime.Err() == nil; {
-		_ = base.WaitWithTimeout(a.lifetime, a.options.Scheduler, a.signal, markIntervalCount*a.options.Limits.Interval) // The loop checks the context.
+		now := a.getTime()
+		_ = base.WaitWithTimeout(a.lifetime, a.options.Scheduler, a.signal, ticks.getNext(now)-now) // The loop checks the context.
 		a.update(func() { isLast = a.isClosing && a.shipperCount == 0 })
 		a.writeMarks()
 	}

@@ -171,6 +171,7 @@ func (s *Shipper) shipUntilStopped() {
 	a := s.archiver
 	s.maintenanceAt = a.getTime() + s.getMaintenanceInterval()/10 // Frequent moves of the instance must not prevent it.
 	a.update(func() { s.behindSince = a.getTime() })
+	ticks := a.newTicks(a.options.Limits.Interval)
 	for {
 		startedAt, isLast := a.getTime(), s.running.Err() != nil
 		err := s.runPass()
@@ -179,7 +180,7 @@ func (s *Shipper) shipUntilStopped() {
 		}
 		s.reportResult(writingLog, err)
 		s.superviseMaintenance()
-		_ = base.WaitWithTimeout(s.running, a.options.Scheduler, s.signal, startedAt+a.options.Limits.Interval-a.getTime()) // The loop checks it.
+		_ = base.WaitWithTimeout(s.running, a.options.Scheduler, s.signal, ticks.getNext(startedAt)-a.getTime()) // The loop checks it.
 	}
 }
 
