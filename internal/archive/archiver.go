@@ -3,9 +3,7 @@ package archive
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +26,7 @@ type Options struct {
 	Keys  Keys
 	// Node and Service name the writer.
 	Node, Service string
-	// ListInstances returns the names of the service's instances.
+	// ListInstances returns the sorted names of the service's instances.
 	ListInstances func() []string
 	Scheduler     base.Scheduler
 	Random        rand.Source
@@ -53,6 +51,9 @@ type Archiver struct {
 	servicePrefix string
 	instances     map[string]*instanceState
 	shipperCount  int
+	// earlierMarks are those of the chains that have ended, and those that earlier processes of the node stored below loadedPrefix.
+	earlierMarks []mark
+	loadedPrefix string
 	// hasNewMarks says that the stored marks are outdated.
 	hasNewMarks, isClosing bool
 	// nextPartAt is the monotonic time from which Limits.BaseBytesPerSecond allows another read.
@@ -63,7 +64,9 @@ type Archiver struct {
 // instanceState outlasts the Shippers of an instance.
 type instanceState struct {
 	// mark is zero until the instance has been restorable.
-	mark        mark
+	mark mark
+	// origin is that of the chain of mark.
+	origin      uint64
 	maxLag      time.Duration
 	gapCount    uint64
 	latestGapAt base.WallTime
@@ -126,41 +129,6 @@ func (a *Archiver) countWrite(byteCount int, err error) error {
 		a.update(func() { a.totals.BytesWritten += uint64(byteCount) })
 	}
 	return err
-}
-
-func (a *Archiver) runMarkWriter() {
-	defer a.ended.Notify()
-	ticks := a.newTicks(markIntervalCount * a.options.Limits.Interval)
-	for isLast := false; !isLast && a.lifetime.Err() == nil; {
-		now := a.getTime()
-		_ = base.WaitWithTimeout(a.lifetime, a.options.Scheduler, a.signal, ticks.getNext(now)-now) // The loop checks the context.
-		a.update(func() { isLast = a.isClosing && a.shipperCount == 0 })
-		a.writeMarks()
-	}
-}
-
-// writeMarks does not report its failure, since no state depends on a mark. Shippers meet the same faults of the store.
-func (a *Archiver) writeMarks() {
-	var content nodeMarks
-	var name string
-	a.update(func() {
-		if !a.hasNewMarks {
-			return
-		}
-		a.hasNewMarks, name = false, a.servicePrefix+marksDirectory+a.options.Node
-		for _, instance := range slices.Sorted(maps.Keys(a.instances)) {
-			if latest := a.instances[instance].mark; latest.time != 0 {
-				content.marks = append(content.marks, latest)
-			}
-		}
-	})
-	if name == "" {
-		return
-	}
-	content.writtenAt, content.instances = a.options.Scheduler.Now().Wall, a.options.ListInstances()
-	if _, err := a.client.putContent(a.lifetime, name, &content); err != nil {
-		a.update(func() { a.hasNewMarks, a.totals.Errors = true, a.totals.Errors+1 })
-	}
 }
 
 // waitForPart returns once Limits.BaseBytesPerSecond allows a further read, and charges byteCount for that.

@@ -320,22 +320,6 @@ func (s *Shipper) reportGap() {
 	})
 }
 
-// updateMark follows a pass that has archived the commits until now. A leader that is not current may lack some.
-func (s *Shipper) updateMark(now base.WallTime, isCurrent bool) {
-	a, c := s.archiver, s.chain
-	if c.base == nil {
-		return
-	}
-	if !isCurrent {
-		now = c.time
-	}
-	a.update(func() {
-		if previous := s.state.mark; isCurrent || previous.history != c.history || previous.index < c.last {
-			s.state.mark, a.hasNewMarks = mark{instance: s.source.Instance, history: c.history, index: c.last, time: now}, true
-		}
-	})
-}
-
 // reportResult logs when kind begins to fail, and when it works again. It is safe for concurrent use.
 func (s *Shipper) reportResult(kind activity, err error) {
 	if s.running.Err() != nil || errors.Is(err, replication.ErrNotCommitted) || errors.Is(err, replication.ErrCursorEnded) {
