@@ -76,7 +76,10 @@ func (s *Shipper) runMaintenance(ctx context.Context, knownBase *baseName) error
 	if err != nil {
 		return err
 	}
-	return s.client.pruneHistories(ctx, bases, cutoff, s.archiver.options.Scheduler.Now().Wall)
+	if err := s.client.pruneHistories(ctx, bases, cutoff, s.archiver.options.Scheduler.Now().Wall); err != nil {
+		return err
+	}
+	return s.pruneRemovedInstances(ctx, cutoff)
 }
 
 // pruneMarks deletes the marks of the nodes that have left, and returns the time from which the retention keeps every state. The store's

@@ -16,6 +16,7 @@ import (
 // Unix nanoseconds, and HISTORY is ORDINAL-LINEAGE.
 //
 //	nodes/NODE                                                     the marks of a node; the only object that is replaced
+//	removed/INSTANCE                                               empty; its age is the time since the service has lacked the instance
 //	instances/INSTANCE/bases/HISTORY-END-START-TIME-COPY           the manifest of a base
 //	instances/INSTANCE/HISTORY/pages/START-COPY/NUMBER             a part of its pages
 //	instances/INSTANCE/HISTORY/log/LAST-AFTER-TIME-BYTES           a segment. LAST has two slashes, which keep directories small.
@@ -23,6 +24,7 @@ import (
 // Any other name is ignored, and never deleted.
 const (
 	marksDirectory     = "nodes/"
+	removedDirectory   = "removed/"
 	instancesDirectory = "instances/"
 	basesDirectory     = "bases/"
 	pagesDirectory     = "pages/"
