@@ -21,7 +21,9 @@ type Download struct {
 }
 
 // ShareMemory makes the restores of r and other together keep the memory bound of one Reader. It must precede them.
-func (r *Reader) ShareMemory(other *Reader) { r.partSlots = other.partSlots }
+func (r *Reader) ShareMemory(other *Reader) {
+	r.partSlots, r.firstSegmentsSlot = other.partSlots, other.firstSegmentsSlot
+}
 
 // CheckHasNoWriter fails if a node still archives instance, with the given Limits.Interval. It returns a refreshed Reader.
 func (r *Reader) CheckHasNoWriter(ctx context.Context, instance string, interval time.Duration) (*Reader, error) {

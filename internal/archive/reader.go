@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -34,6 +35,8 @@ type Reader struct {
 	client        *client
 	servicePrefix string
 	partSlots     *semaphore
+	// firstSegmentsSlot is held for the memory of maxFirstBytes. Nothing waits for it.
+	firstSegmentsSlot *sync.Mutex
 	// marks were read before any other object, so the archive must have what they name. They are sorted by the time of their writing.
 	marks []nodeMarks
 }
@@ -46,7 +49,7 @@ func OpenReader(ctx context.Context, options ReaderOptions) (*Reader, error) {
 	scheduler := options.Environment.Scheduler
 	r := &Reader{
 		options: options, client: &client{store: options.Store, keys: options.Keys, scheduler: scheduler},
-		partSlots: &semaphore{scheduler: scheduler, freeCount: partSlotCount},
+		partSlots: &semaphore{scheduler: scheduler, freeCount: partSlotCount}, firstSegmentsSlot: new(sync.Mutex),
 	}
 	if err := base.ValidateName("service", options.Service); err != nil {
 		return nil, err

@@ -18,6 +18,10 @@ const (
 	windowTaskCount   = 5
 )
 
+// maxFirstBytes bounds the first segments, which are applied to the parts before those are written. One restoration of a Reader holds such
+// segments at a time, and each counts firstSegmentOverheadBytes more.
+const maxFirstBytes, firstSegmentOverheadBytes = 8 << 20, 1 << 10
+
 // restoration is one attempt of Reader.Restore.
 type restoration struct {
 	reader      *Reader
@@ -56,12 +60,62 @@ func (r *Reader) Restore(ctx context.Context, plan *Plan, path string, addProgre
 }
 
 func (r *restoration) writeDatabase(ctx context.Context) error {
+	r.position.Index = r.plan.base.start
+	segmentCount, err := r.writeBase(ctx)
+	if err == nil {
+		err = r.applySegments(ctx, segmentCount)
+	}
+	if err != nil {
+		return err
+	}
+	r.position.Checksum = r.rebuilder.GetChecksum()
+	if err := r.rebuilder.Finish(store.MarkAsEarlierState); err != nil {
+		return fmt.Errorf("verify the restored database of instance %s: %w", r.plan.target.Instance, err)
+	}
+	return nil
+}
+
+// writeBase returns the number of segments that it has applied too.
+func (r *restoration) writeBase(ctx context.Context) (segmentCount int, err error) {
+	var firstEntries []database.Entry
+	if slot := r.reader.firstSegmentsSlot; r.plan.manifest.countParts() > 1 && slot.TryLock() {
+		defer slot.Unlock()
+		segmentCount = countFirstSegments(r.plan.segments)
+		if firstEntries, err = r.readWindow(ctx, 0, segmentCount, new([]byte)); err != nil {
+			return 0, err
+		}
+	}
+	if err := r.writeParts(ctx, firstEntries); err != nil || len(firstEntries) == 0 {
+		return segmentCount, err
+	}
+	return segmentCount, r.noteEntries(firstEntries, r.rebuilder.ApplyFirstEntries())
+}
+
+func countFirstSegments(segments []listedSegment) int {
+	var byteCount uint64
+	for index, listed := range segments {
+		if byteCount += listed.changeBytes + firstSegmentOverheadBytes; byteCount > maxFirstBytes {
+			return index
+		}
+	}
+	return len(segments)
+}
+
+// noteEntries takes the result of applying entries, which is not empty.
+func (r *restoration) noteEntries(entries []database.Entry, err error) error {
+	if r.position.Index = entries[len(entries)-1].Index; err != nil {
+		return fmt.Errorf("apply the commits of instance %s up to index %d: %w", r.plan.target.Instance, r.position.Index, err)
+	}
+	return nil
+}
+
+func (r *restoration) writeParts(ctx context.Context, firstEntries []database.Entry) error {
 	plan := r.plan
 	// The first part has the page size, which the others need.
-	err := r.writePart(ctx, 0)
+	err := r.writePart(ctx, 0, firstEntries)
 	if err == nil {
 		err = RunForEach(ctx, plan.client.scheduler, plan.manifest.countParts()-1, partSlotCount, func(ctx context.Context, index int) error {
-			if err := r.writePart(ctx, index+1); err != nil {
+			if err := r.writePart(ctx, index+1, nil); err != nil {
 				return err
 			}
 			return r.rebuilder.SyncIfDue()
@@ -70,20 +124,11 @@ func (r *restoration) writeDatabase(ctx context.Context) error {
 	if base.GetCode(err) == base.CodeCorrupt {
 		return fmt.Errorf("%w of instance %s: %w", errDamagedBase, plan.target.Instance, err)
 	}
-	if err == nil {
-		err = r.applySegments(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	r.position.Checksum = r.rebuilder.GetChecksum()
-	if err := r.rebuilder.Finish(store.MarkAsEarlierState); err != nil {
-		return fmt.Errorf("verify the restored database of instance %s: %w", plan.target.Instance, err)
-	}
-	return nil
+	return err
 }
 
-func (r *restoration) writePart(ctx context.Context, number int) error {
+// writePart needs firstEntries only for part 0.
+func (r *restoration) writePart(ctx context.Context, number int, firstEntries []database.Entry) error {
 	plan := r.plan
 	return r.reader.partSlots.runWithSlot(ctx, func() (err error) {
 		name, buffer := plan.client.formatPartName(plan.base, number), buffers.Get()
@@ -98,28 +143,31 @@ func (r *restoration) writePart(ctx context.Context, number int) error {
 			if r.rebuilder, err = database.CreateRebuilder(r.path, r.reader.options.Environment, plan.manifest.checksum, *buffer); err != nil {
 				return err
 			}
+			if err := r.rebuilder.SetFirstEntries(firstEntries, plan.manifest.size); err != nil {
+				return err
+			}
 		}
 		r.addProgress(int64(len(*buffer)))
 		return r.rebuilder.WritePages(*buffer, int64(number)*plan.manifest.partBytes)
 	})
 }
 
-// splitIntoWindows returns the end of each window in segments.
-func splitIntoWindows(segments []listedSegment) (ends []int) {
-	start, byteCount := 0, uint64(0)
-	for index, listed := range segments {
-		if byteCount += listed.changeBytes; index > start && (byteCount > maxWindowBytes || index-start == maxWindowSegments) {
-			ends, start, byteCount = append(ends, index), index, listed.changeBytes
+// splitIntoWindows returns the bounds of the windows in segments, from start on.
+func splitIntoWindows(segments []listedSegment, start int) []int {
+	bounds, byteCount := []int{start}, uint64(0)
+	for index := start; index < len(segments); index++ {
+		changeBytes := segments[index].changeBytes
+		if byteCount += changeBytes; index > start && (byteCount > maxWindowBytes || index-start == maxWindowSegments) {
+			bounds, start, byteCount = append(bounds, index), index, changeBytes
 		}
 	}
-	return append(ends, len(segments))
+	return append(bounds, len(segments))
 }
 
-// applySegments reads later windows while it applies one.
-func (r *restoration) applySegments(ctx context.Context) error {
+// applySegments applies the segments from start on. It reads later windows while it applies one.
+func (r *restoration) applySegments(ctx context.Context, start int) error {
 	scheduler, slots := r.plan.client.scheduler, r.reader.partSlots
-	r.position.Index = r.plan.base.start
-	bounds := append([]int{0}, splitIntoWindows(r.plan.segments)...)
+	bounds := splitIntoWindows(r.plan.segments, start)
 	// A window that waits for an earlier one must not hold the slot which that needs.
 	acquiring, applying := &sequencer{scheduler: scheduler}, &sequencer{scheduler: scheduler}
 	return RunForEach(ctx, scheduler, len(bounds)-1, windowTaskCount, func(ctx context.Context, index int) error {
@@ -132,11 +180,7 @@ func (r *restoration) applySegments(ctx context.Context) error {
 			if readErr != nil || len(entries) == 0 {
 				return readErr
 			}
-			r.position.Index = entries[len(entries)-1].Index
-			if err := r.rebuilder.ApplyEntries(entries); err != nil {
-				return fmt.Errorf("apply the commits of instance %s up to index %d: %w", r.plan.target.Instance, r.position.Index, err)
-			}
-			return nil
+			return r.noteEntries(entries, r.rebuilder.ApplyEntries(entries))
 		})
 		buffers.Put(buffer)
 		if slots.releaseSlot(); err != nil {

@@ -16,6 +16,9 @@ type Rebuilder struct {
 	// checksum is that of the latest complete entry.
 	checksum uint64
 	decoder  pagefile.SliceDecoder
+	// firstBatch and firstRemainder are what WritePages leaves of the entries of SetFirstEntries.
+	firstBatch     pagefile.Batch
+	firstRemainder []Entry
 }
 
 // CreateRebuilder replaces any database at path. checksum is that of the snapshot's position, and firstPages its start, which
@@ -38,6 +41,37 @@ func CreateRebuilder(path string, environment base.Environment, checksum uint64,
 	return r, nil
 }
 
+// SetFirstEntries takes the first entries after a snapshot of snapshotBytes, of which WritePages then applies most. ApplyFirstEntries must
+// follow the last WritePages.
+func (r *Rebuilder) SetFirstEntries(entries []Entry, snapshotBytes int64) (err error) {
+	r.firstBatch = pagefile.Batch{Checksum: r.checksum}
+	if r.firstRemainder, err = addWholeEntries(&r.firstBatch, entries); err == nil {
+		r.SetFirstBatch(&r.firstBatch, snapshotBytes)
+	}
+	return classifyError(err)
+}
+
+// ApplyFirstEntries writes the rest of the entries of SetFirstEntries.
+func (r *Rebuilder) ApplyFirstEntries() error {
+	if !r.firstBatch.IsEmpty() {
+		if err := r.Apply(&r.firstBatch); err != nil {
+			return classifyError(err)
+		}
+		r.checksum = r.firstBatch.Checksum
+	}
+	entries := r.firstRemainder
+	r.firstBatch, r.firstRemainder = pagefile.Batch{}, nil
+	return r.ApplyEntries(entries)
+}
+
+// addWholeEntries returns the entries from the first slice of a large commit on.
+func addWholeEntries(batch *pagefile.Batch, entries []Entry) (_ []Entry, err error) {
+	for ; err == nil && len(entries) > 0 && entries[0].Span == pagefile.WholeChanges; entries = entries[1:] {
+		err = batch.Add(entries[0].Changes)
+	}
+	return entries, err
+}
+
 // ApplyEntries writes the entries that follow those of the previous call. It fails with CodeCorrupt unless each continues the
 // checksum of the one before.
 func (r *Rebuilder) ApplyEntries(entries []Entry) error {
@@ -47,9 +81,7 @@ func (r *Rebuilder) ApplyEntries(entries []Entry) error {
 		if first := entries[0]; first.Span != pagefile.WholeChanges {
 			entries, err = entries[1:], r.decoder.AddSlice(&batch, first.Changes, first.Span)
 		} else {
-			for ; err == nil && len(entries) > 0 && entries[0].Span == pagefile.WholeChanges; entries = entries[1:] {
-				err = batch.Add(entries[0].Changes)
-			}
+			entries, err = addWholeEntries(&batch, entries)
 		}
 		if err == nil && !batch.IsEmpty() {
 			err = r.Apply(&batch)

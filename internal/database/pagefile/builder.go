@@ -1,6 +1,8 @@
 package pagefile
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +20,8 @@ type Builder struct {
 	// mutex orders the calls of WritePages, which would otherwise spin on the file's lock in the operating system.
 	mutex        sync.Mutex
 	invalidPages InvalidPages
+	// firstEdits are those of SetFirstBatch that WritePages applies, sorted by their pages.
+	firstEdits []pageEdit
 }
 
 // summedFile keeps checksum equal to the XOR of the stored checksums of its pages. It accepts only whole pages.
@@ -42,12 +46,43 @@ func NewBuilder(file base.File, firstPage []byte) (*Builder, error) {
 	return b, nil
 }
 
-// WritePages writes a part of the snapshot. Calls can overlap, must cover each page once, and precede Apply.
+// SetFirstBatch makes WritePages apply the changes that follow a snapshot of snapshotBytes, which saves a read and a write of each of their
+// pages. It must precede WritePages, and the remainder of batch must be the first argument of Apply.
+func (b *Builder) SetFirstBatch(batch *Batch, snapshotBytes int64) {
+	if batch.pageBytes != b.file.pageBytes { // Apply refuses it.
+		return
+	}
+	batch.edits = slices.DeleteFunc(batch.edits, func(edit pageEdit) bool {
+		isInSnapshot := edit.number != 1 && getPageOffset(edit.number, batch.pageBytes) < snapshotBytes // Page 1 has local fields.
+		if isInSnapshot {
+			b.firstEdits = append(b.firstEdits, edit)
+		}
+		return isInSnapshot
+	})
+	slices.SortStableFunc(b.firstEdits, func(a, b pageEdit) int { return cmp.Compare(a.number, b.number) })
+}
+
+func (b *Builder) applyFirstEdits(pages []byte, offset int64) {
+	pageBytes := b.file.pageBytes
+	start, _ := slices.BinarySearchFunc(b.firstEdits, offset, func(edit pageEdit, offset int64) int {
+		return cmp.Compare(getPageOffset(edit.number, pageBytes), offset)
+	})
+	for _, edit := range b.firstEdits[start:] {
+		pageStart := getPageOffset(edit.number, pageBytes) - offset
+		if pageStart >= int64(len(pages)) {
+			return
+		}
+		edit.apply(pages[pageStart:][:pageBytes])
+	}
+}
+
+// WritePages writes a part of the snapshot, and may change pages. Calls can overlap, must cover each page once, and precede Apply.
 func (b *Builder) WritePages(pages []byte, offset int64) error {
 	pageBytes := b.file.pageBytes
 	if len(pages)%pageBytes != 0 || offset%int64(pageBytes) != 0 {
 		return base.Errorf(base.CodeCorrupt, "%d bytes at offset %d are not whole pages of %d bytes", len(pages), offset, pageBytes)
 	}
+	b.applyFirstEdits(pages, offset)
 	var checksum uint64
 	var invalidNumbers []uint32
 	for start := 0; start < len(pages); start += pageBytes {
@@ -78,7 +113,10 @@ func (b *Builder) SyncIfDue() error {
 }
 
 // Apply writes a batch that is not empty.
-func (b *Builder) Apply(batch *Batch) error { return b.replica.Apply(batch, b.invalidPages) }
+func (b *Builder) Apply(batch *Batch) error {
+	b.firstEdits = nil
+	return b.replica.Apply(batch, b.invalidPages)
+}
 
 // Finish fails with CodeCorrupt unless the file has the expected checksum. It then makes the file an unreplicated database, and syncs it.
 func (b *Builder) Finish(expected uint64) error {
