@@ -58,7 +58,12 @@ func (f *Forwarder) submitToKeyOwner(ctx context.Context, call *protocol.CallReq
 	}
 	call.IsAwaitedByRedrive = engine.IsAwaitedByRedrive(ctx, owner)
 	awaitsResult = awaitsResult && f.host.GetLeader(owner).Node != f.options.Node
-	return f.sendRequest(ctx, &request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
+	answer, err := f.sendRequest(ctx, &request{kind: kindSubmit, instance: owner, call: *call, awaitsResult: awaitsResult})
+	if call.Instance != "" && base.GetCode(err) == base.CodeUnsupportedVersion {
+		err = base.Errorf(base.CodeUnsupportedVersion, "the node that runs instance %s does not support SubmitAll and WithInstance; "+
+			"finish the upgrade of service %s, and submit the call again", owner, service)
+	}
+	return answer, err
 }
 
 // Cancel commits a cancel request on the instance that made the call id.

@@ -73,7 +73,13 @@ func startSubmissions(node *callkernel.Node) {
 	}
 }
 
+// laterOperations is filled by instance_calls.go.
+var laterOperations = map[string]func(ctx context.Context, node *callkernel.Node, key string) (any, error){}
+
 func executeOperation(ctx context.Context, node *callkernel.Node, operation, key string) (any, error) {
+	if execute := laterOperations[operation]; execute != nil {
+		return execute(ctx, node, key)
+	}
 	switch operation {
 	case "reload":
 		return true, node.Config().Directory.Reload()

@@ -10,7 +10,7 @@ scratch_directory=$(mktemp -d) || exit 3
 trap 'rm -rf "$scratch_directory"' EXIT
 cd "$scratch_directory" || exit 3
 go build -C "$checkout" -o "$scratch_directory/callkernel" ./cmd/callkernel || exit 3
-"$build" "$checkout" "" node "$harness_directory/node.go" || exit 3
+"$build" "$checkout" "" node "$harness_directory"/{node,instance_calls}.go || exit 3
 if [[ $2 == upgrade_* ]]; then "$build" "$checkout" b445def9 old-node "$harness_directory/node.go" || exit 3; fi
 python3 -B "$harness_directory/scenarios.py" "$2"
 case $? in

@@ -287,5 +287,23 @@ def upgrade_and_restore_former_owner(cluster):
     cluster.submit_calls("booking-1", "charge")
     cluster.check_rows(get_moved_owner)
 
+def upgrade_and_submit_to_instance(cluster):
+    """A node of b445def9 refuses a forwarded Submit with WithInstance, which it would send to another instance. It serves the later requests."""
+    nodes = dict.fromkeys(["payments-1", "payments-2", "payments-3"], "")
+    cluster.start_services(nodes, "./old-node", instances=4, keyed=True)
+    cluster.init_services()
+    restart_node(cluster, "payments-1")
+    keys = [f"payments.{index % 4}:{index}" for index in range(16)]
+    errors = [response["error"] for key in keys if "error" in (response := cluster.send_request("payments-1", "charge-instance", key, timeout=10))]
+    print("\n".join(sorted(set(errors))))
+    require_condition(errors, "no Submit has reached a node of b445def9")
+    for error in errors:
+        require_text("upgrade", error)
+    cluster.submit_calls("payments-1", "charge")
+    restart_node(cluster, "payments-2"), restart_node(cluster, "payments-3")
+    for key in keys:
+        cluster.call_ids["payments", "charge-instance", key] = cluster.get_value("payments-1", "charge-instance", key)
+    cluster.check_rows(lambda key, shard: key.split(":")[0] if ":" in key else f"payments.{shard // 256}")
+
 
 run_scenario(globals()[sys.argv[1]])
