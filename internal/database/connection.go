@@ -49,7 +49,11 @@ func openConnection(options sqlite.Options) (*connection, error) {
 // configureMemory sizes the page cache. Sorts, temporary tables and savepoint journals spill to files. In
 // memory they are unbounded, and SQLite walks a savepoint's whole journal after each statement with a trigger.
 func (c *connection) configureMemory(cacheBytes int) error {
-	return c.exec(fmt.Sprintf("PRAGMA cache_size = -%d; PRAGMA temp_store = FILE", max(1, cacheBytes>>10)))
+	return errors.Join(c.setCacheSize(cacheBytes), c.exec("PRAGMA temp_store = FILE"))
+}
+
+func (c *connection) setCacheSize(cacheBytes int) error {
+	return c.exec(fmt.Sprintf("PRAGMA cache_size = -%d", max(1, cacheBytes>>10)))
 }
 
 func (c *connection) exec(query string) error {

@@ -43,7 +43,7 @@ func (db *DB) RunMigration(fn func(*Tx) error) error {
 		db.layer.LimitGrowth(0, nil)
 		tx.scripts = newScriptCache((&guard{conn: db.writer, isMigration: true}).prepare)
 		defer tx.scripts.close()
-		if err := db.recordFailure(db.writer.EnforceForeignKeys(false)); err != nil {
+		if err := db.recordFailure(errors.Join(db.cacheSizer.maximize(), db.writer.EnforceForeignKeys(false))); err != nil {
 			return err
 		}
 		defer func() { _ = db.recordFailure(db.writer.EnforceForeignKeys(true)) }() // RunFunction returns the failure.
