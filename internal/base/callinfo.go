@@ -17,4 +17,7 @@ type CallInfo struct {
 	Deadline time.Time
 	// Metadata is a copy of the call's metadata.
 	Metadata map[string]string
+	// Priority and FairnessKey are the options of the call, or what it has inherited.
+	Priority    int
+	FairnessKey string
 }

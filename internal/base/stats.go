@@ -34,6 +34,8 @@ type Stats struct {
 	HeldRuns int `json:"held_runs,omitzero"`
 	// Pauses lists the stored pauses, oldest first.
 	Pauses []Pause `json:"pauses,omitempty"`
+	// RateLimits has those of the registered handlers.
+	RateLimits []RateLimitStats `json:"rate_limits,omitempty"`
 	// Events holds the total of each protocol event, such as "duplicate_refused". It has the same
 	// keys on every instance.
 	Events  map[string]uint64 `json:"events"`
@@ -73,6 +75,8 @@ type MethodStats struct {
 	OpenRuns     int         `json:"open_runs"`
 	// IsPaused says that a pause keeps this instance from starting the handler.
 	IsPaused bool `json:"paused,omitzero"`
+	// RateLimit is the name of the handler's element of Stats.RateLimits, or empty.
+	RateLimit string `json:"rate_limit,omitempty"`
 	// ActiveAttempts hold a concurrency slot.
 	ActiveAttempts int `json:"active_attempts"`
 	// FailingHooks have failed at least once and have not committed.
@@ -154,4 +158,6 @@ type RunActivity struct {
 	Calls []CallID
 	// IsHeld says that a hold keeps the handler from starting or resuming, and IsPaused that a pause does.
 	IsHeld, IsPaused bool
+	// RateLimit is set while the run is queued for a permit.
+	RateLimit *RateLimitStats
 }

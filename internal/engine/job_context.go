@@ -6,19 +6,21 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // jobContext is the root context of a handler or hook. It builds a base.CallInfo only on request.
 type jobContext struct {
 	context.Context
 
-	callID   base.CallID
-	method   base.MethodName
-	kind     protocol.FunctionKind
-	caller   string
-	attempt  int
-	deadline base.WallTime
-	metadata map[string]string
+	callID     base.CallID
+	method     base.MethodName
+	kind       protocol.FunctionKind
+	caller     string
+	attempt    int
+	deadline   base.WallTime
+	metadata   map[string]string
+	precedence wire.Precedence
 	// isCompensation says that the calls of the function are compensations.
 	isCompensation bool
 	// abortsFailedRun says that the function is the abort hook of a run that a re-drive can continue.
@@ -38,14 +40,14 @@ func (e *Engine) newJobContext(job protocol.Job) *jobContext {
 	ctx := &jobContext{Context: context.Background(), callID: job.GetCallID(), kind: job.Function.Kind(), instance: e.options.Self.Name}
 	if run := job.Run; run != nil {
 		ctx.method, ctx.caller, ctx.attempt = run.Method, e.machine.GetPeerName(run.Channel), run.Attempt
-		ctx.deadline, ctx.metadata = run.Deadline, run.Metadata
+		ctx.deadline, ctx.metadata, ctx.precedence = run.Deadline, run.Metadata, run.Precedence
 		ctx.isCompensation = run.IsCompensation || ctx.kind == protocol.AbortHook
 		ctx.abortsFailedRun = ctx.kind == protocol.AbortHook && (run.State == base.StateFailed || run.IsResumable)
 		ctx.mayRepeat = run.Inherited || protocol.IsResubmitted(run)
 	} else {
 		options := job.Call.GetOptions()
 		ctx.method, ctx.caller, ctx.attempt = job.Call.Method, e.options.Self.Name, job.Call.Attempt
-		ctx.deadline, ctx.metadata = options.Deadline, options.Metadata
+		ctx.deadline, ctx.metadata, ctx.precedence = options.Deadline, options.Metadata, options.Precedence
 		ctx.compensates, ctx.mayRepeat = options.Compensates, job.Call.Inherited
 		ctx.isCompensation = options.IsCompensation || ctx.kind == protocol.CompensateHook
 		// The hook of an unsuccessful refund can repeat it. The hook of a done call can continue a polling loop, which a filter must cancel.
@@ -66,6 +68,7 @@ func (c *jobContext) buildInfo() base.CallInfo {
 	info := base.CallInfo{
 		CallID: c.callID, Method: c.method.String(), Function: c.kind.String(), Caller: c.caller,
 		Attempt: c.attempt, Deadline: c.deadline.Time(), Metadata: maps.Clone(c.metadata),
+		Priority: c.precedence.Priority, FairnessKey: c.precedence.FairnessKey,
 	}
 	if c.method.IsTimer() {
 		info.Function = "OnFire"

@@ -19,6 +19,13 @@ type jobKey struct {
 
 // runJob runs a short handler or a hook of a call in the current transaction.
 func (e *Engine) runJob(b *batch, job protocol.Job) {
+	if job.Permit != nil {
+		defer func() { job.Permit.End(e.scheduler.Now().Monotonic) }()
+		if !job.Permit.StartHandler(e.scheduler.Now().Monotonic) {
+			e.machine.PostponeJob(job, 0)
+			return
+		}
+	}
 	key := jobKey{job.GetCallID(), job.Function.Kind()}
 	if abortErr := e.abortedJobs[key]; abortErr != nil {
 		b.usedAborts = append(b.usedAborts, key)

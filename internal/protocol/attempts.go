@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/ratelimit"
 	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
@@ -54,8 +55,10 @@ type Attempt struct {
 	sleepStep record.Step
 	// runningStep is the Do step whose function has not returned, or nil. The attempt's own task sets it.
 	runningStep atomic.Pointer[runningStep]
-	decisions   decisionLog
-	waits       []*CallWait
+	// newPermit is the permit of a rate limit until the attempt's own task takes it.
+	newPermit atomic.Pointer[ratelimit.Permit]
+	decisions decisionLog
+	waits     []*CallWait
 	// resumingWait has ended, and its goroutine waits for a concurrency slot.
 	resumingWait *CallWait
 	// slotWaitCount is the number of waits without IgnoresSlot, and releasingWaitCount of those among them without MayKeepSlot.

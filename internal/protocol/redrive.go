@@ -41,8 +41,8 @@ func (m *Machine) DraftRedrive(draft *Draft, request RedriveRequest) (id base.Ca
 	repeated := CallRequest{
 		Method: failed.Method, Payload: failed.Request.Data, RoutingKey: options.RoutingKey, OrderingKey: options.OrderingKey,
 		Metadata: maps.Clone(options.Metadata), Labels: options.Labels, IsCompensation: options.IsCompensation, Compensates: options.Compensates,
-		RequiresResultHook: failed.RequiresResultHook,
-		AllowsAnyInstance:  true, // The failed call was accepted, and its shard or instance is copied below.
+		RequiresResultHook: failed.RequiresResultHook, Precedence: options.Precedence,
+		AllowsAnyInstance: true, // The failed call was accepted, and its shard or instance is copied below.
 	}
 	if options.HasDeadline() {
 		repeated.Deadline = NewRelativeTime(failed.GetTimeout())

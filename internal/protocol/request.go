@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/envelope"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // TimeSpec is a point in time that can be relative to the creation of a call. The zero value is
@@ -60,8 +61,11 @@ type CallRequest struct {
 	OrderingKey       string
 	Metadata          map[string]string
 	Labels            map[string]string
-	Start             TimeSpec
-	Deadline          TimeSpec
+	Precedence        wire.Precedence
+	// HasPriority keeps a child call from inheriting its priority.
+	HasPriority bool
+	Start       TimeSpec
+	Deadline    TimeSpec
 	// TimeoutExcludesQueue becomes CallOptions.TimeoutExcludesQueue.
 	TimeoutExcludesQueue bool
 	// submitTime is the argument of SetSubmitTime.

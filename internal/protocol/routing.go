@@ -73,12 +73,21 @@ type route struct {
 	// fingerprint stands for the shards of instance, if the call has a routing key. Calls that
 	// share a route therefore keep sharing it for as long as one of them keeps it.
 	fingerprint uint64
+	// priority and hasFairnessKey give the route separate queues.
+	priority       int
+	hasFairnessKey bool
 }
 
 // unassignedShardFingerprint separates the calls that a later assignment of shards reroutes from the other calls to their instance.
 const unassignedShardFingerprint = math.MaxUint64
 
 func (m *Machine) getRoute(c *call) route {
+	r, precedence := m.getDestination(c), c.getPrecedence()
+	r.priority, r.hasFairnessKey = precedence.Priority, precedence.FairnessKey != ""
+	return r
+}
+
+func (m *Machine) getDestination(c *call) route {
 	if owner, isOwned := m.directory.GetOwner(c.Method.Service, int(c.Shard)); isOwned {
 		return route{method: c.task.method, isFixed: true, instance: owner, fingerprint: m.directory.GetShardFingerprint(owner)}
 	}
@@ -115,7 +124,11 @@ func (m *Machine) getReceivedShard(message *wire.Call) wire.Shard {
 
 func (r route) getBacklogKey() int64 {
 	name := r.method.name
-	return hashKey(name.Service, name.Name, strconv.FormatBool(r.isFixed), r.instance, strconv.FormatUint(r.fingerprint, 16))
+	key := hashKey(name.Service, name.Name, strconv.FormatBool(r.isFixed), r.instance, strconv.FormatUint(r.fingerprint, 16))
+	if r.priority == 0 && !r.hasFairnessKey {
+		return key
+	}
+	return hashKey(strconv.FormatInt(key, 16), strconv.Itoa(r.priority), strconv.FormatBool(r.hasFairnessKey))
 }
 
 // appendWindows appends the windows of the reachable instances on r, and connects to more if there

@@ -62,6 +62,7 @@ func (m *Machine) GetStats() base.Stats {
 	stats.OwnedShards, stats.ShardHandoff = owned.String(), cmp.Or(m.describeShardConflict(), m.describeUnlistedFormerOwner())
 	stats.FormerOwners = m.listFormerOwnerNames()
 	stats.HeldRuns, stats.Pauses = m.countHeldRuns(), m.ListPauses()
+	stats.RateLimits = m.getRateLimitStats()
 	stats.NextTimerAt, stats.Schedules = m.readNextDueTime().Time(), m.getScheduleStats()
 	for _, c := range m.calls {
 		if c.HasPendingHook() {
@@ -85,6 +86,9 @@ func (m *Machine) getMethodStats() []base.MethodStats {
 		stats.Method, stats.ActiveAttempts = target.name.String(), target.tasks.CountUsedSlots()
 		stats.BoundCalls, stats.OpenRuns = target.evicted.Get().Calls, target.evicted.Get().Runs
 		stats.SuspendedRuns, stats.IsPaused = len(target.suspendedChildren), m.isMethodPaused(target.name)
+		if target.rateLimit != nil {
+			stats.RateLimit = target.rateLimit.name
+		}
 		byMethod[target] = &stats
 	}
 	for _, q := range m.backlog.ListQueues() {

@@ -55,6 +55,8 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 			activities[r.CallID] = base.RunActivity{Signals: slices.Clone(r.Wait.Signals)}
 		case m.isPaused(r):
 			activities[r.CallID] = base.RunActivity{IsPaused: true}
+		case r.task.entry.IsQueued() && r.task.method.rateLimit != nil:
+			activities[r.CallID] = base.RunActivity{RateLimit: new(r.task.method.rateLimit.getStats())}
 		case r.current != nil:
 			var activity base.RunActivity
 			for _, wait := range r.current.waits {

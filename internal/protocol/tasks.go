@@ -120,7 +120,7 @@ func (m *Machine) scheduleTask(t *task) {
 		}
 	default:
 		m.stopTimer(&t.timer)
-		m.scheduler.Enqueue(&t.entry, t, &t.method.tasks, t.getClass(kind), t.getLane())
+		m.scheduler.Enqueue(&t.entry, t, &t.method.tasks, t.getClass(kind), t.getLane(), t.getPrecedence())
 	}
 }
 
@@ -132,6 +132,8 @@ func (t *task) getClass(kind FunctionKind) scheduler.Class {
 		return scheduler.Abort
 	case t.method.name.IsTimer():
 		return scheduler.Timer
+	case kind == ShortHandler && t.method.rateLimit != nil:
+		return scheduler.GatedTransaction
 	default:
 		return scheduler.Transaction
 	}
@@ -140,10 +142,22 @@ func (t *task) getClass(kind FunctionKind) scheduler.Class {
 // getLane keeps only runs that have not started in the backlog lane, so that a retry, a resumed run or a
 // hook does not wait behind a backlog.
 func (t *task) getLane() wire.Lane {
-	if t.run != nil && t.run.State == base.StatePending && !t.run.isFresh {
+	switch r := t.run; {
+	case r != nil && r.State == base.StatePending && !r.isFresh:
 		return wire.LaneBacklog
+	case r != nil && r.current != nil && t.method.rateLimit != nil:
+		return scheduler.LaneStarted
+	default:
+		return wire.LaneFresh
 	}
-	return wire.LaneFresh
+}
+
+// getPrecedence returns the default for the hooks of a call, which wait only for the writer.
+func (t *task) getPrecedence() wire.Precedence {
+	if t.run == nil {
+		return wire.Precedence{}
+	}
+	return t.run.Precedence
 }
 
 func (m *Machine) dequeueTask(t *task) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
@@ -20,10 +21,10 @@ func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
 		Metadata: map[string]string{"a": "b"}, Labels: map[string]string{"c": "d"}, Start: protocol.NewAbsoluteTime(time.Unix(4, 0)),
 		Deadline: protocol.NewRelativeTime(time.Second), Detached: true, IsCompensation: true, Compensates: base.CallID{Epoch: 5, Counter: 6},
 		RequiresResultHook: true, FieldHashes: []byte{8}, MayRepeat: true, IsAwaitedByRedrive: true,
-		Submitter: base.CallID{Epoch: 9, Counter: 10}, Instance: "trucks.2",
+		Submitter: base.CallID{Epoch: 9, Counter: 10}, Instance: "trucks.2", Precedence: wire.Precedence{Priority: -2, FairnessKey: "tenant"},
 	}}
 	for field, value := range reflect.ValueOf(sent.call).Fields() {
-		isLocal := slices.Contains([]string{"AllowsAnyInstance", "TimeoutExcludesQueue", "submitTime", "hasSubmitTime"}, field.Name)
+		isLocal := slices.Contains([]string{"AllowsAnyInstance", "TimeoutExcludesQueue", "HasPriority", "submitTime", "hasSubmitTime"}, field.Name)
 		require.Equal(t, isLocal, value.IsZero(), "the sample must set field %s", field.Name)
 	}
 	for _, instance := range []string{sent.call.Instance, ""} {

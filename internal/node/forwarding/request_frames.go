@@ -101,6 +101,8 @@ type requestSuffix struct {
 	signalSender                       protocol.SignalSender
 	submitter                          base.CallID
 	queryDepth                         uint8
+	// precedence follows the other fields of a kindSubmit, unless it is zero. A node of wire version 5 ignores it.
+	precedence wire.Precedence
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
@@ -123,7 +125,7 @@ func (t *processTime) codeFields(c *binenc.Coder) {
 func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
 		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.IsAwaitedByRedrive, r.call.Compensates,
-		r.startTime, r.cancelToken, string(r.call.FieldHashes), r.signalSender, r.call.Submitter, r.queryDepth,
+		r.startTime, r.cancelToken, string(r.call.FieldHashes), r.signalSender, r.call.Submitter, r.queryDepth, r.call.Precedence,
 	}
 }
 
@@ -131,7 +133,7 @@ func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
 	r.startTime, r.cancelToken, r.call.MayRepeat = s.startTime, s.cancelToken, s.mayRepeat
 	r.signalSender, r.call.IsAwaitedByRedrive, r.call.Submitter, r.queryDepth = s.signalSender, s.isAwaitedByRedrive, s.submitter, s.queryDepth
-	if s.fieldHashes != "" {
+	if r.call.Precedence = s.precedence; s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
 	}
 }
@@ -181,6 +183,9 @@ func (r *request) encode() []byte {
 		if hasSuffix {
 			suffix.codeFields(&encoder)
 		}
+		if !suffix.precedence.IsZero() {
+			suffix.precedence.CodeFields(&encoder)
+		}
 	}
 	return encoder.Buffer()
 }
@@ -201,6 +206,9 @@ func decodeRequest(frame []byte) (message request, err error) {
 		var suffix requestSuffix
 		if len(decoder.Buffer()) > 0 {
 			suffix.codeFields(&decoder)
+		}
+		if message.kind == kindSubmit && len(decoder.Buffer()) > 0 {
+			suffix.precedence.CodeFields(&decoder)
 		}
 		if message.setSuffix(suffix); len(header) > 0 || suffix == (requestSuffix{}) {
 			message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0

@@ -42,6 +42,8 @@ type Queue[R any] struct {
 	IsRouteChecked bool
 	// RequestBytes is the size of the last call that was examined for a turn.
 	RequestBytes int
+	// TurnCursor and ExpressCursor are the hashes of the fairness keys that were last offered such credit. They are hints too.
+	TurnCursor, ExpressCursor int64
 
 	service  string
 	count    int

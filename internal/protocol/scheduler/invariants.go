@@ -1,6 +1,9 @@
 package scheduler
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // CheckInvariants returns an error if an invariant of Scheduler does not hold. methods must have each method
 // that has a queued task or a used slot, with the number of slots that its attempts hold. entryCount is the
@@ -17,7 +20,7 @@ func (s *Scheduler[T]) CheckInvariants(methods map[*Method[T]]int, entryCount in
 		}
 		for class := range classCount {
 			q := &method.queues[class]
-			if q.share.isActive() != isListed[q] || s.canServe(q) && !q.share.isActive() {
+			if q.share.isActive() != isListed[q] || s.canServe(q) && !q.isRepresented() {
 				return fmt.Errorf("a queue of class %d with %d tasks is missing from the ready ones", class, q.countTasks())
 			}
 			counts[class] += q.countTasks()
@@ -29,4 +32,12 @@ func (s *Scheduler[T]) CheckInvariants(methods map[*Method[T]]int, entryCount in
 			counts, s.queuedCounts, entryCount)
 	}
 	return nil
+}
+
+// isRepresented reports whether findNextQueue would reach q.
+func (q *queue[T]) isRepresented() bool {
+	if gate := q.getGate(); gate != nil {
+		return slices.ContainsFunc(gate.queues, func(other *queue[T]) bool { return other.share.isActive() })
+	}
+	return q.share.isActive()
 }

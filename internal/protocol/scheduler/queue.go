@@ -1,6 +1,11 @@
 package scheduler
 
-import "github.com/gulmarfreight/callkernel/internal/wire"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
 
 const (
 	// backlogPeriod gives the backlog lane one in this many starts while both lanes have tasks.
@@ -11,34 +16,136 @@ const (
 	maxSpareSlots    = 8
 )
 
-// queue holds the tasks of one method and class. Either lane can use the share that the other leaves.
+const (
+	// LaneStarted precedes the lanes of package wire. It is for runs that need a further permit, which would accumulate if new runs got a part.
+	LaneStarted = wire.LaneCount
+	laneCount   = LaneStarted + 1
+)
+
+// queue holds the tasks of one method and class. It serves the highest priority that has a task, and gives each of its flows one task in turn.
 type queue[T any] struct {
-	method        *Method[T]
-	class         Class
-	lanes         [wire.LaneCount]list[T]
-	selectedCount uint
+	method      *Method[T]
+	class       Class
+	laneLengths [laneCount]int
+	// levels has the priorities that have tasks, highest first.
+	levels []*level[T]
+	// flows has the flows that have tasks, except for defaultFlow. That and defaultLevel are embedded, so that most tasks need no allocation.
+	flows        map[wire.Precedence]*flow[T]
+	defaultFlow  flow[T]
+	defaultLevel level[T]
 	// share is in Scheduler.ready while it is active.
 	share share[*queue[T]]
+	// gateTurn is Gate.turnCount as of the latest task from Next.
+	gateTurn uint64
+}
+
+// level holds the flows of one priority, in the order of their next turns.
+type level[T any] struct {
+	priority int
+	flows    list[*flow[T]]
+}
+
+// flow holds the tasks that have one precedence. Any lane can use the share that the others leave.
+type flow[T any] struct {
+	precedence wire.Precedence
+	// level is nil while the flow has no task.
+	level         *level[T]
+	node          node[*flow[T]]
+	lanes         [laneCount]list[T]
+	selectedCount uint
 }
 
 func (q *queue[T]) countTasks() int {
-	return q.lanes[wire.LaneFresh].length + q.lanes[wire.LaneBacklog].length
+	return q.laneLengths[wire.LaneFresh] + q.laneLengths[wire.LaneBacklog] + q.laneLengths[LaneStarted]
 }
 
-// selectTask returns the first task of one lane. q must have a task.
+func (q *queue[T]) findLevel(priority int) (index int, isFound bool) {
+	return slices.BinarySearchFunc(q.levels, priority, func(l *level[T], priority int) int { return cmp.Compare(priority, l.priority) })
+}
+
+// getPriority returns that of the next task. q must have a task.
+func (q *queue[T]) getPriority() int { return q.levels[0].priority }
+
+func (q *queue[T]) add(entry *Entry[T], precedence wire.Precedence) {
+	f := &q.defaultFlow
+	if !precedence.IsZero() {
+		if f = q.flows[precedence]; f == nil {
+			if f = (&flow[T]{precedence: precedence}); q.flows == nil {
+				q.flows = map[wire.Precedence]*flow[T]{}
+			}
+			q.flows[f.precedence] = f
+		}
+	}
+	if f.level == nil {
+		f.level, f.node.value = q.getLevel(f.precedence.Priority), f
+		f.level.flows.push(&f.node)
+	}
+	entry.flow = f
+	f.lanes[entry.lane].push(&entry.node)
+	q.laneLengths[entry.lane]++
+}
+
+// getLevel adds the level of priority if it is missing.
+func (q *queue[T]) getLevel(priority int) *level[T] {
+	index, isFound := q.findLevel(priority)
+	switch {
+	case isFound:
+	case priority == 0:
+		q.levels = slices.Insert(q.levels, index, &q.defaultLevel)
+	default:
+		q.levels = slices.Insert(q.levels, index, &level[T]{priority: priority})
+	}
+	return q.levels[index]
+}
+
+func (q *queue[T]) remove(entry *Entry[T]) {
+	f := entry.flow
+	f.lanes[entry.lane].remove(&entry.node)
+	q.laneLengths[entry.lane]--
+	if entry.flow = nil; f.countTasks() > 0 {
+		return
+	}
+	if f.level.flows.remove(&f.node); f.level.flows.length == 0 {
+		index, _ := q.findLevel(f.level.priority)
+		q.levels = slices.Delete(q.levels, index, index+1)
+	}
+	if f.level = nil; f != &q.defaultFlow {
+		delete(q.flows, f.precedence)
+	}
+}
+
+// selectTask returns the next task of the flow whose turn it is. q must have a task.
 func (q *queue[T]) selectTask() T {
-	fresh, backlog := &q.lanes[wire.LaneFresh], &q.lanes[wire.LaneBacklog]
-	q.selectedCount++
-	if backlog.length > 0 && (fresh.length == 0 || q.selectedCount%backlogPeriod == 0) {
+	flows := &q.levels[0].flows
+	f := flows.first.value
+	if flows.length > 1 {
+		flows.remove(&f.node)
+		flows.push(&f.node)
+	}
+	return f.selectTask()
+}
+
+func (f *flow[T]) countTasks() int {
+	return f.lanes[wire.LaneFresh].length + f.lanes[wire.LaneBacklog].length + f.lanes[LaneStarted].length
+}
+
+// selectTask returns the first task of one lane.
+func (f *flow[T]) selectTask() T {
+	if started := &f.lanes[LaneStarted]; started.length > 0 {
+		return started.first.value
+	}
+	fresh, backlog := &f.lanes[wire.LaneFresh], &f.lanes[wire.LaneBacklog]
+	f.selectedCount++
+	if backlog.length > 0 && (fresh.length == 0 || f.selectedCount%backlogPeriod == 0) {
 		return backlog.first.value
 	}
 	return fresh.first.value
 }
 
-// getSlotLimit returns how many of the method's slots the next task of q may fill.
+// getSlotLimit returns how many of the method's slots the next task of q may fill. q must have a task.
 func (q *queue[T]) getSlotLimit() int {
 	limit := q.method.SlotLimit
-	if q.lanes[wire.LaneFresh].length > 0 {
+	if q.laneLengths[wire.LaneBacklog] < q.countTasks() || q.getPriority() > 0 {
 		return limit
 	}
 	return limit - min(limit/spareSlotDivisor, maxSpareSlots)

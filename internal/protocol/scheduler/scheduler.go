@@ -21,20 +21,25 @@ const (
 	Attempt
 	// Abort has the abort hooks, which share the slots with Attempt.
 	Abort
+	// GatedTransaction has the short handlers of a method with a Gate.
+	GatedTransaction
 	classCount
 )
 
 func (c Class) needsSlot() bool { return c == Attempt || c == Abort }
 
+func (c Class) needsGate() bool { return c.needsSlot() || c == GatedTransaction }
+
 // Scheduler orders the runnable tasks, whose type is T.
 //
 // It decides in two levels. The queues, one per method and class, get equal time, so neither a burst nor slow functions in one hold up
-// another. Within a queue, selectTask chooses among the lanes, each of which is a FIFO list. No cost depends on the number of tasks.
+// another. Within a queue, selectTask chooses by priority, fairness key and lane, each of which is a FIFO list. No cost depends on the number
+// of tasks or keys.
 //
 // Invariants:
 //
 //  1. An entry is in at most one queue.
-//  2. A queue that can be served is in ready. One that no longer can is skipped when it is reached.
+//  2. A queue that can be served is in ready, or another one of its gate is. One that no longer can is skipped when it is reached.
 //  3. A task that needs a slot is returned only while its method has a free one, and not after Stop.
 //
 // The state is volatile. It follows from the records, so a rollback needs no undo: the machine queues each
@@ -52,11 +57,17 @@ type Scheduler[T any] struct {
 type Entry[T any] struct {
 	node  node[T]
 	queue *queue[T]
+	flow  *flow[T]
 	lane  wire.Lane
 }
 
 // IsQueued reports whether the task waits for Next.
 func (e *Entry[T]) IsQueued() bool { return e.queue != nil }
+
+// IsFirstAmongOtherFlows reports whether the queue of the task has other tasks, but none with the same precedence.
+func (e *Entry[T]) IsFirstAmongOtherFlows() bool {
+	return e.queue != nil && e.queue.countTasks() > 1 && e.flow.countTasks() == 1
+}
 
 // Method holds the queues and the concurrency slots of one method. It must not be copied once it is used.
 type Method[T any] struct {
@@ -65,6 +76,8 @@ type Method[T any] struct {
 
 	queues    [classCount]queue[T]
 	usedSlots int
+	// gate is nil for most methods.
+	gate *Gate[T]
 	// lastSlotClass is the class of the latest task from Next that needed a slot.
 	lastSlotClass Class
 }
@@ -77,14 +90,14 @@ func (m *Method[T]) HasFreeSlot() bool { return m.usedSlots < m.SlotLimit }
 
 // CountQueued returns the number of the method's tasks of class in lane.
 func (m *Method[T]) CountQueued(class Class, lane wire.Lane) int {
-	return m.queues[class].lanes[lane].length
+	return m.queues[class].laneLengths[lane]
 }
 
 // CountQueued returns the number of queued tasks of class, over all methods.
 func (s *Scheduler[T]) CountQueued(class Class) int { return s.queuedCounts[class] }
 
 // Enqueue appends task to a queue of method. If entry is already in that queue, it keeps its position and lane.
-func (s *Scheduler[T]) Enqueue(entry *Entry[T], task T, method *Method[T], class Class, lane wire.Lane) {
+func (s *Scheduler[T]) Enqueue(entry *Entry[T], task T, method *Method[T], class Class, lane wire.Lane, precedence wire.Precedence) {
 	q := &method.queues[class]
 	if entry.queue == q {
 		return
@@ -92,7 +105,7 @@ func (s *Scheduler[T]) Enqueue(entry *Entry[T], task T, method *Method[T], class
 	s.Remove(entry)
 	q.method, q.class = method, class
 	entry.queue, entry.lane, entry.node.value = q, lane, task
-	q.lanes[lane].push(&entry.node)
+	q.add(entry, precedence)
 	s.queuedCounts[class]++
 	s.markReady(q)
 }
@@ -100,7 +113,7 @@ func (s *Scheduler[T]) Enqueue(entry *Entry[T], task T, method *Method[T], class
 // Remove takes entry out of its queue, if it is in one.
 func (s *Scheduler[T]) Remove(entry *Entry[T]) {
 	if q := entry.queue; q != nil {
-		q.lanes[entry.lane].remove(&entry.node)
+		q.remove(entry)
 		s.queuedCounts[q.class]--
 		entry.queue = nil
 	}
@@ -115,6 +128,10 @@ func (s *Scheduler[T]) Next() (task T, found bool) {
 	s.ready.startTurn()
 	if q.class.needsSlot() {
 		q.method.lastSlotClass = q.class
+	}
+	if gate := q.getGate(); gate != nil {
+		gate.turnCount++
+		q.gateTurn = gate.turnCount
 	}
 	return q.selectTask(), true
 }
@@ -144,6 +161,9 @@ func (s *Scheduler[T]) findNextQueue() *queue[T] {
 			return next.value
 		}
 		s.ready.deactivateNext()
+		if gate := next.value.getGate(); gate != nil {
+			s.markGateReady(gate)
+		}
 	}
 	return nil
 }
@@ -165,6 +185,14 @@ func (s *Scheduler[T]) ReleaseSlot(method *Method[T]) {
 func (s *Scheduler[T]) Stop() { s.isStopped = true }
 
 func (s *Scheduler[T]) canServe(q *queue[T]) bool {
+	if gate := q.getGate(); gate != nil {
+		return gate.isOpen && s.selectGateQueue(gate) == q
+	}
+	return s.isRunnable(q)
+}
+
+// isRunnable is canServe without the gate.
+func (s *Scheduler[T]) isRunnable(q *queue[T]) bool {
 	switch {
 	case q.countTasks() == 0:
 		return false
@@ -175,6 +203,15 @@ func (s *Scheduler[T]) canServe(q *queue[T]) bool {
 }
 
 func (s *Scheduler[T]) markReady(q *queue[T]) {
+	if gate := q.getGate(); gate != nil {
+		gate.HasNewTasks = gate.HasNewTasks || q.countTasks() > 0
+		s.markGateReady(gate)
+	} else {
+		s.activate(q)
+	}
+}
+
+func (s *Scheduler[T]) activate(q *queue[T]) {
 	if !q.share.isActive() && s.canServe(q) {
 		q.share.value = q
 		s.ready.activate(&q.share)

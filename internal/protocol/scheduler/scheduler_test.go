@@ -23,7 +23,7 @@ type testScheduler struct{ Scheduler[*testTask] }
 func (s *testScheduler) enqueueTasks(method *Method[*testTask], class Class, lane wire.Lane, names string) (tasks []*testTask) {
 	for _, name := range names {
 		task := &testTask{name: string(name), method: method, class: class}
-		s.Enqueue(&task.entry, task, method, class, lane)
+		s.Enqueue(&task.entry, task, method, class, lane, wire.Precedence{})
 		tasks = append(tasks, task)
 	}
 	return tasks
@@ -85,7 +85,7 @@ func TestRemovedTaskNeitherRunsNorCounts(t *testing.T) {
 	var s testScheduler
 	tasks := s.enqueueTasks(&Method[*testTask]{}, Timer, wire.LaneFresh, "abc")
 	s.Remove(&tasks[1].entry)
-	s.Enqueue(&tasks[0].entry, tasks[0], tasks[0].method, Timer, wire.LaneFresh)
+	s.Enqueue(&tasks[0].entry, tasks[0], tasks[0].method, Timer, wire.LaneFresh, wire.Precedence{})
 	require.Equal(t, 2, s.CountQueued(Timer))
 	require.Equal(t, "ac", s.startTasks())
 }
@@ -109,7 +109,7 @@ func TestInvariantsHoldUnderRandomOperations(t *testing.T) {
 		switch task, method := &tasks[random.IntN(len(tasks))], methods[random.IntN(2)]; random.IntN(5) {
 		case 0, 1:
 			task.method, task.class = method, Class(random.IntN(int(classCount)))
-			s.Enqueue(&task.entry, task, method, task.class, wire.Lane(random.IntN(2)))
+			s.Enqueue(&task.entry, task, method, task.class, wire.Lane(random.IntN(2)), wire.Precedence{})
 		case 2:
 			s.Remove(&task.entry)
 			if heldSlots[method] > 0 {

@@ -1,0 +1,78 @@
+package scheduler
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
+
+func (s *testScheduler) enqueueFlow(method *Method[*testTask], class Class, precedence wire.Precedence, names string) (tasks []*testTask) {
+	for _, name := range names {
+		task := &testTask{name: string(name), method: method, class: class}
+		s.Enqueue(&task.entry, task, method, class, wire.LaneBacklog, precedence)
+		tasks = append(tasks, task)
+	}
+	return tasks
+}
+
+// passGate opens gate for one task, and returns its name.
+func (s *testScheduler) passGate(gate *Gate[*testTask]) string {
+	s.SetGateOpen(gate, true)
+	task, found := s.Next()
+	if !found {
+		return ""
+	}
+	if s.Remove(&task.entry); task.class.needsSlot() {
+		s.AcquireSlot(task.method)
+	}
+	s.SetGateOpen(gate, false)
+	return task.name
+}
+
+func TestPrioritiesPrecedeAndKeysTakeTurns(t *testing.T) {
+	var s testScheduler
+	method := &Method[*testTask]{}
+	s.enqueueFlow(method, Transaction, wire.Precedence{Priority: -1}, "z")
+	s.enqueueFlow(method, Transaction, wire.Precedence{FairnessKey: "letters"}, "abcd")
+	removed := s.enqueueFlow(method, Transaction, wire.Precedence{FairnessKey: "removed"}, "r")
+	s.enqueueFlow(method, Transaction, wire.Precedence{}, "12")
+	s.enqueueFlow(method, Transaction, wire.Precedence{Priority: 5, FairnessKey: "letters"}, "AB")
+	s.Remove(&removed[0].entry)
+	require.Equal(t, "ABa1b2cdz", s.startTasks())
+	require.Empty(t, method.queues[Transaction].flows)
+	require.Empty(t, method.queues[Transaction].levels)
+}
+
+func TestGateOrdersItsMethodsByPriorityAndThenInTurn(t *testing.T) {
+	var s testScheduler
+	var gate Gate[*testTask]
+	short, long := &Method[*testTask]{}, &Method[*testTask]{SlotLimit: 3}
+	gate.AddMethod(short)
+	gate.AddMethod(long)
+	s.enqueueFlow(short, GatedTransaction, wire.Precedence{}, "abcd")
+	s.enqueueFlow(long, Attempt, wire.Precedence{}, "123")
+	s.enqueueFlow(long, Attempt, wire.Precedence{Priority: 1}, "U")
+	s.enqueueFlow(short, Transaction, wire.Precedence{}, "h")
+	require.Equal(t, "h", s.startTasks(), "the hook of a call needs no permit")
+	count, priority := s.CountRunnable(&gate)
+	require.Equal(t, [2]int{7, 1}, [2]int{count, priority})
+	var names string
+	for range 8 {
+		names += s.passGate(&gate)
+	}
+	require.Equal(t, "Ua1b2cd", names, "the third long handler has no slot")
+	s.ReleaseSlot(long)
+	require.True(t, gate.HasNewTasks)
+	require.Equal(t, "3", s.passGate(&gate))
+}
+
+func TestStartedRunsPrecedeNewOnes(t *testing.T) {
+	var s testScheduler
+	method := &Method[*testTask]{SlotLimit: 100}
+	s.enqueueTasks(method, Attempt, wire.LaneFresh, "a")
+	s.enqueueTasks(method, Attempt, wire.LaneBacklog, "b")
+	s.enqueueTasks(method, Attempt, LaneStarted, "12345")
+	require.Equal(t, "12345ab", s.startTasks())
+}
