@@ -136,7 +136,7 @@ func (n *Node) advanceFormation() {
 	if n.record.Deployment == 0 && n.init.request.DiscardedID != 0 && !n.holdsData() {
 		n.discardKnownConfigurations()
 	}
-	if n.init.isDiscarding = n.init.isDiscarding && (n.holdsData() || n.record.savedDigest != n.record.digest); n.init.isDiscarding {
+	if n.init.isDiscarding = n.init.isDiscarding && !n.advanceDiscard(); n.init.isDiscarding {
 		return
 	}
 	if n.record.Deployment == 0 {
@@ -174,14 +174,26 @@ func (n *Node) discardRecord() {
 	n.mux.LeaveDeployment()
 	// A crash while a group of that id was created leaves a file, which must not pass for a restore under the lock's id.
 	n.formation.restored = slices.DeleteFunc(n.formation.restored, func(name string) bool { return !slices.Contains(n.formation.backups, name) })
-	if n.holdsData() {
-		n.replicas.DiscardGroups()
-		n.formation.restored = nil
-	}
 	n.record.base, n.entries, n.targets = membership.Record{}, entryState{}, targetCache{}
 	for _, conn := range n.members.conns {
 		conn.record, conn.isMerged = nil, false
 	}
+}
+
+// advanceDiscard deletes the replicas of a forgotten id, including those that its nodes had sent before their links closed. With such a
+// replica and without that id, the node would take the id of any lock.
+func (n *Node) advanceDiscard() (isDone bool) {
+	if n.holdsData() {
+		n.replicas.DiscardGroups()
+		n.formation.restored = nil
+		return false
+	}
+	for _, status := range n.statuses {
+		if status.IsReceivingSnapshot {
+			return false
+		}
+	}
+	return n.record.savedDigest == n.record.digest
 }
 
 // discardKnownConfigurations deletes the empty replicas that know the members of a discarded group. They would tell the other nodes of
