@@ -17,6 +17,10 @@ const (
 	smallBatchSize = 20
 	// It is at least minIntervalGain times the queueing time, which takes over where a host is overloaded.
 	minIntervalGain = 3
+	// Each millisecond of queueing beyond saturatedQueueingTime adds saturatedGain more, up to maxHold. A call then waits longer in the
+	// host's other queues than for the interval, and the host's busiest process gets only the time that the others leave idle.
+	saturatedQueueingTime = 8 * time.Millisecond
+	saturatedGain         = 24
 	// minQueueingTime is the shortest one that counts.
 	minQueueingTime = 200 * time.Microsecond
 	// The share of that interval which applies grows from 0 to 1 between these utilizations of the cores.
@@ -97,7 +101,9 @@ func (p *commitPacer) computeTarget(now time.Duration) time.Duration {
 	}
 	share := (p.getCPUUtilization(now) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
 	interval := math.Sqrt(float64(queueingTime)*float64(intervalScale)) * smallBatchSize / max(p.meanBatchSize, smallBatchSize)
-	interval = max(min(interval, float64(maxRegularInterval)), float64(minIntervalGain*queueingTime))
+	minInterval := minIntervalGain * queueingTime
+	saturatedInterval := min(minInterval+saturatedGain*(queueingTime-saturatedQueueingTime), p.maxHold)
+	interval = max(min(interval, float64(maxRegularInterval)), float64(minInterval), float64(saturatedInterval))
 	return time.Duration(min(max(share, 0), 1) * interval)
 }
 

@@ -54,7 +54,10 @@ func TestIntervalFollowsUtilizationAndQueueingTime(t *testing.T) {
 		{0.9, contendedCommit, 17},
 		{1, contendedCommit, 17},
 		{1, 2*fastCommit + time.Millisecond, 12.5},
-		{1, 2*fastCommit + 20*time.Millisecond, 60},
+		{1, 2*fastCommit + 7*time.Millisecond, 21},
+		{1, 2*fastCommit + 20*time.Millisecond, 120},
+		{0.75, 2*fastCommit + 20*time.Millisecond, 60},
+		{1, 2*fastCommit + 50*time.Millisecond, 150},
 	} {
 		p := newUncontendedPacer(testCase.utilization)
 		runCommits(p, convergenceCount, testCase.commit, 1)
