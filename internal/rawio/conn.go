@@ -65,7 +65,7 @@ func (c *Conn) runTransfer(t *transfer, operation string, poll func(callback fun
 }
 
 func (t *transfer) receiveAvailable(descriptor uintptr) (isDone bool) {
-	return t.recordResult(receive(descriptor, t.data))
+	return t.recordResult(Receive(descriptor, t.data))
 }
 
 func (t *transfer) sendRemaining(descriptor uintptr) (isDone bool) {

@@ -14,7 +14,8 @@ func Send(descriptor uintptr, data []byte) (int, error) {
 	return transferData(syscall.Write, descriptor, data)
 }
 
-func receive(descriptor uintptr, data []byte) (int, error) {
+// Receive reads the available data of a non-blocking socket. It returns syscall.EAGAIN if there is none.
+func Receive(descriptor uintptr, data []byte) (int, error) {
 	return transferData(syscall.Read, descriptor, data)
 }
 

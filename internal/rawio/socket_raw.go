@@ -13,7 +13,8 @@ func Send(descriptor uintptr, data []byte) (int, error) {
 	return transferData(unix.SYS_SENDTO, descriptor, data, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 }
 
-func receive(descriptor uintptr, data []byte) (int, error) {
+// Receive reads the available data of a non-blocking socket. It returns syscall.EAGAIN if there is none.
+func Receive(descriptor uintptr, data []byte) (int, error) {
 	return transferData(unix.SYS_RECVFROM, descriptor, data, unix.MSG_DONTWAIT)
 }
 

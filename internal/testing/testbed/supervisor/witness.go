@@ -16,7 +16,7 @@ func (s *supervisor) startWitness(ctx context.Context) error {
 	for _, entry := range s.Hosts {
 		ring.Addresses = append(ring.Addresses, net.JoinHostPort(splitHost(entry)))
 	}
-	connection, err := new(net.ListenConfig).ListenPacket(ctx, "udp", ring.Addresses[s.HostIndex])
+	socket, err := witness.Listen(ctx, ring.Addresses[s.HostIndex])
 	if err != nil {
 		return err
 	}
@@ -25,6 +25,6 @@ func (s *supervisor) startWitness(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	s.cleanups = append(s.cleanups, cancel)
-	go witness.Serve(ctx, connection, ring, s.ledger.Witnessed, &s.mutex)
+	go witness.Serve(ctx, socket, ring, s.ledger.Witnessed, &s.mutex)
 	return nil
 }

@@ -8,12 +8,18 @@ package witness
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/gulmarfreight/callkernel/internal/rawio"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 )
@@ -23,6 +29,8 @@ const (
 	// sendInterval is the longest time by which a witness lags behind a confirmation, apart from the network.
 	sendInterval   = 10 * time.Millisecond
 	repeatInterval = time.Second
+	// receiveInterval is how long datagrams stay in the receiver's socket, which holds a few hundred.
+	receiveInterval = 25 * time.Millisecond
 	// maxEpochsPerDatagram keeps a datagram below the usual MTU.
 	maxEpochsPerDatagram = 20
 	maxDatagramBytes     = 2048
@@ -59,10 +67,20 @@ func (s *sender) sendTotals(ctx context.Context, hostIndex int, totals checker.E
 			if s.connections[index] == nil {
 				s.connections[index], _ = new(net.Dialer).DialContext(ctx, "udp", s.ring.Addresses[index])
 			}
-			if s.connections[index] != nil {
-				_, _ = s.connections[index].Write(content)
+			if connection, isDialed := s.connections[index].(*net.UDPConn); isDialed {
+				sendDatagram(connection, content)
 			}
 		}
+	}
+}
+
+// sendDatagram uses a raw system call. An ordinary one would wake the runtime's monitor thread after each commit of the node.
+func sendDatagram(connection *net.UDPConn, content []byte) {
+	if raw, err := connection.SyscallConn(); err == nil {
+		_ = raw.Write(func(descriptor uintptr) bool {
+			_, err := rawio.Send(descriptor, content)
+			return !errors.Is(err, syscall.EAGAIN)
+		})
 	}
 }
 
@@ -109,52 +127,84 @@ func (r *Reporter) WrapRecorder(next checker.Recorder) checker.Recorder {
 func (r *Reporter) Run(ctx context.Context, ring Ring, hostIndex int) {
 	s := sender{ring: ring, connections: make(map[int]net.Conn)}
 	defer s.closeConnections()
-	for {
+	for sentAt := (time.Time{}); ; sentAt = time.Now() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.hasChanged:
 		}
+		process.Sleep(ctx, sendInterval-time.Since(sentAt))
+		runtime.Gosched() // The other calls of the same commit join this datagram.
 		r.mutex.Lock()
 		changed := r.changed
 		r.changed = make(checker.EpochTotals)
+		select {
+		case <-r.hasChanged:
+		default:
+		}
 		r.mutex.Unlock()
 		s.sendTotals(ctx, hostIndex, changed)
-		process.Sleep(ctx, sendInterval)
 	}
 }
 
 // Totals holds the confirmed calls that a witness knows, by the index of the host that confirmed them.
 type Totals map[int]checker.EpochTotals
 
-// Serve receives totals on connection, and repeats them to the other witnesses, until ctx ends. It accesses totals
-// only under mutex, and closes connection.
-func Serve(ctx context.Context, connection net.PacketConn, ring Ring, totals Totals, mutex sync.Locker) {
-	var receiver sync.WaitGroup
-	defer receiver.Wait()
+// Socket receives datagrams outside the runtime's poller. A wake-up for each would take a noticeable share of a one-core host.
+type Socket struct {
+	descriptor int
+	// Address is the local one.
+	Address string
+}
+
+// Listen returns a Socket that Serve closes.
+func Listen(ctx context.Context, address string) (Socket, error) {
+	connection, err := new(net.ListenConfig).ListenPacket(ctx, "udp", address)
+	if err != nil {
+		return Socket{}, err
+	}
 	defer connection.Close()
-	receiver.Go(func() {
-		buffer := make([]byte, maxDatagramBytes)
-		for {
-			size, _, err := connection.ReadFrom(buffer)
-			if err != nil {
-				return
-			}
-			var message datagram
-			if json.Unmarshal(buffer[:size], &message) != nil || message.RunID != ring.RunID || message.HostIndex < 0 {
-				continue
-			}
-			mutex.Lock()
-			if totals[message.HostIndex] == nil {
-				totals[message.HostIndex] = make(checker.EpochTotals)
-			}
-			totals[message.HostIndex].RaiseTo(message.Totals)
-			mutex.Unlock()
+	raw, err := connection.(*net.UDPConn).SyscallConn()
+	if err != nil {
+		return Socket{}, err
+	}
+	socket := Socket{Address: connection.LocalAddr().String()}
+	controlErr := raw.Control(func(descriptor uintptr) { socket.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return socket, errors.Join(controlErr, err)
+}
+
+// receiveTotals merges the datagrams that have arrived into totals.
+func (s Socket) receiveTotals(runID string, totals Totals, mutex sync.Locker) {
+	var buffer [maxDatagramBytes]byte
+	for {
+		size, err := rawio.Receive(uintptr(s.descriptor), buffer[:])
+		if err != nil {
+			return
 		}
-	})
+		var message datagram
+		if json.Unmarshal(buffer[:size], &message) != nil || message.RunID != runID || message.HostIndex < 0 {
+			continue
+		}
+		mutex.Lock()
+		if totals[message.HostIndex] == nil {
+			totals[message.HostIndex] = make(checker.EpochTotals)
+		}
+		totals[message.HostIndex].RaiseTo(message.Totals)
+		mutex.Unlock()
+	}
+}
+
+// Serve receives totals on socket, and repeats them to the other witnesses, until ctx ends. It accesses totals
+// only under mutex, and closes socket.
+func Serve(ctx context.Context, socket Socket, ring Ring, totals Totals, mutex sync.Locker) {
+	defer unix.Close(socket.descriptor) //nolint:errcheck // It has sent nothing.
 	s := sender{ring: ring, connections: make(map[int]net.Conn)}
 	defer s.closeConnections()
-	for process.SleepUntil(ctx, time.Now().Add(repeatInterval)) == nil {
+	for repeatedAt := time.Now(); process.SleepUntil(ctx, time.Now().Add(receiveInterval)) == nil; {
+		if socket.receiveTotals(ring.RunID, totals, mutex); time.Since(repeatedAt) < repeatInterval {
+			continue
+		}
+		repeatedAt = time.Now()
 		copied := make(Totals)
 		mutex.Lock()
 		for hostIndex, known := range totals {

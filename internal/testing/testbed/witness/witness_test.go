@@ -2,7 +2,6 @@ package witness
 
 import (
 	"context"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -19,17 +18,17 @@ func TestConfirmationsReachAWitnessThatMissedThem(t *testing.T) {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	ring, connections := Ring{RunID: "run"}, make([]net.PacketConn, witnessCount)
-	for index := range connections {
+	ring, sockets := Ring{RunID: "run"}, make([]Socket, witnessCount)
+	for index := range sockets {
 		var err error
-		connections[index], err = new(net.ListenConfig).ListenPacket(ctx, "udp", "127.0.0.1:0")
+		sockets[index], err = Listen(ctx, "127.0.0.1:0")
 		require.NoError(t, err)
-		ring.Addresses = append(ring.Addresses, connections[index].LocalAddr().String())
+		ring.Addresses = append(ring.Addresses, sockets[index].Address)
 	}
 	var mutex sync.Mutex
 	known := []Totals{{}, {}, {}}
-	for index, connection := range connections {
-		tasks.Go(func() { Serve(ctx, connection, ring, known[index], &mutex) })
+	for index, socket := range sockets {
+		tasks.Go(func() { Serve(ctx, socket, ring, known[index], &mutex) })
 	}
 
 	reporter, expected := NewReporter(), make(checker.EpochTotals)
