@@ -14,6 +14,10 @@ const (
 	suspiciousSends = 2
 	// maxSuspiciousProbes bounds those probes on one tick.
 	maxSuspiciousProbes = 2
+	// A node with more than wideLinkCount links, whose rotation takes many seconds anyway, advances it on one tick in wideRotationDivisor.
+	// Each probe costs three packets, and a link that carries calls is probed out of turn.
+	wideLinkCount       = 25
+	wideRotationDivisor = 5
 	// quiescentRotationTicks is the shortest time in which a quiescent node probes all its links.
 	quiescentRotationTicks = 50
 	// A peer that asks suspiciousLocates times within locateCountTime for the instances of one node seems not to reach it.
@@ -97,12 +101,19 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 		}
 		l.wasSuspicious = l.unansweredSendCount.Load() >= suspiciousSends
 	}
-	if len(links) > 0 && (!isQuiescent || t.tick*len(links)%quiescentRotationTicks < len(links)) {
+	if isRotationDue(t.tick, len(links), isQuiescent) {
 		t.probeCount++
 		if l := links[t.probeCount%len(links)]; !m.isProbedByOwnWatch(l) {
 			l.sendProbe()
 		}
 	}
+}
+
+func isRotationDue(tick, linkCount int, isQuiescent bool) bool {
+	if isQuiescent {
+		return tick*linkCount%quiescentRotationTicks < linkCount
+	}
+	return linkCount > 0 && (linkCount <= wideLinkCount || tick%wideRotationDivisor == 0)
 }
 
 // isProbedByOwnWatch reports whether a further probe of l could change nothing. A watch that another node has requested reports no
