@@ -20,6 +20,8 @@ const (
 	// sameHostAdvantage favors a callee that costs no network packets. It is less than latencyPerLongCall,
 	// so that a long call prefers an idle callee on any host.
 	sameHostAdvantage = 4 * time.Millisecond
+	// On saturated hosts, the estimates of equal callees differ by much more. The advantage is then 1/sameHostDivisor of the writer's latency.
+	sameHostDivisor = 3
 	// latencyHalfLife ages an estimate, so that a callee that was slow is tried again.
 	latencyHalfLife = 4 * time.Second
 	// latencySmoothingFactor is the inverse weight of a new sample.
@@ -131,7 +133,7 @@ func (b *Balancer) getLoad(callee Callee, now time.Duration) time.Duration {
 	load := max(callee.WriterLatency.getMean(now)+callee.MethodLatency.getMean(now), negligibleLatency)
 	// Infrequent callers have no current estimate, and would all choose the callee on their host, however long its queue is.
 	if callee.IsOnSameHost && now < b.prefersSameHostUntil {
-		load -= sameHostAdvantage
+		load -= max(sameHostAdvantage, callee.WriterLatency.getMean(now)/sameHostDivisor)
 	}
 	if b.isLong {
 		return load + time.Duration(callee.OpenCalls+callee.UnstartedCalls)*latencyPerLongCall

@@ -115,3 +115,13 @@ func TestSubsetIncludesOneInstanceOnSameHost(t *testing.T) {
 		require.ElementsMatch(t, byHash, ranking)
 	}
 }
+func TestAdvantageOfSameHostGrowsWithLatency(t *testing.T) {
+	for latency, expectedCount := range map[time.Duration]int{140 * time.Millisecond: 1, 160 * time.Millisecond: 0} {
+		choice := newCalleeChoice()
+		choice.now, choice.tested.IsOnSameHost = time.Minute, true
+		choice.NoteFirstStatus(choice.now, false)
+		choice.AddSample(choice.other, choice.now, 100*time.Millisecond, 0)
+		choice.AddSample(choice.tested, choice.now, latency, 0)
+		require.Equal(t, expectedCount, choice.countConcurrentCalls(1), "latency %s against 100ms", latency)
+	}
+}
