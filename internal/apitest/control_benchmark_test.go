@@ -19,6 +19,10 @@ func startBenchmarkPair(b *testing.B, register registration) (caller, callee *ke
 	return cluster.Nodes[0], cluster.Nodes[1]
 }
 
+func handleWithoutEffect(k *callkernel.Kernel) {
+	charge.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, request int) (int, error) { return request, nil })
+}
+
 // addCharges makes count calls in one transaction.
 func addCharges(caller *kerneltest.Node, count int, options ...callkernel.CallOption) []callkernel.CallID {
 	ids := make([]callkernel.CallID, count)
@@ -42,7 +46,7 @@ func waitForCharges(b *testing.B, caller *kerneltest.Node, ids []callkernel.Call
 func BenchmarkCallsBesidePauses(b *testing.B) {
 	for _, pauseCount := range []int{0, 10} {
 		b.Run(fmt.Sprint(pauseCount), func(b *testing.B) {
-			caller, callee := startBenchmarkPair(b, handleCharge)
+			caller, callee := startBenchmarkPair(b, handleWithoutEffect)
 			for index := range pauseCount {
 				_, err := callee.Kernel.Pause(b.Context(), callkernel.PauseRequest{Method: fmt.Sprint("payments.other", index), Force: true})
 				require.NoError(b, err)

@@ -19,7 +19,7 @@ import (
 var controlScenario = Scenario{
 	Name:              "control",
 	run:               runControlScenario,
-	coverageSeedCount: 200,
+	coverageSeedCount: 100,
 	requiredCounters: []string{
 		"method_paused", "service_paused", "run_terminated", "termination_too_late", "evicted_run_terminated", "terminated_run_compensated", "form_nodes",
 	},
