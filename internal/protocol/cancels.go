@@ -76,6 +76,9 @@ func (m *Machine) applyCancels(draft *Draft) {
 	if len(draft.cancels) == 0 {
 		return
 	}
+	if read := draft.lastEvicted; read != nil && draft.cancels[read.ID.Counter] > 0 && m.calls[read.ID.Counter] == nil {
+		m.addCall(read)
+	}
 	for _, id := range listKeys(draft.cancels) {
 		if c := m.loadCall(id); c != nil {
 			m.requestCancel(c, base.CodeCancelled, draft.cancels[id], draft.cancelToken)

@@ -66,20 +66,6 @@ func (f *Forwarder) submitToKeyOwner(ctx context.Context, call *protocol.CallReq
 	return answer, err
 }
 
-// Cancel commits a cancel request on the instance that made the call id.
-func (f *Forwarder) Cancel(ctx context.Context, id base.CallID) (base.CancelID, error) {
-	if err := engine.CheckOutsideTransaction(ctx); err != nil {
-		return base.CancelID{}, err
-	}
-	owner, err := f.findOwner(ctx, id)
-	if err != nil {
-		return base.CancelID{}, err
-	}
-	token := max(f.host.DrawRandom(), record.NoCancelToken+1)
-	answer, err := f.sendRequest(ctx, &request{kind: kindCancel, instance: owner, callID: id, cancelToken: token})
-	return answer.cancelID, err
-}
-
 // WaitForCall is engine.WaitForCall on the instance that made the call id.
 func (f *Forwarder) WaitForCall(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
@@ -119,11 +105,19 @@ func (f *Forwarder) findLocalOwner(id base.CallID) (*engine.Engine, Kernel) {
 func (f *Forwarder) waitForCallByRequest(
 	ctx context.Context, id base.CallID, payloads engine.Payloads, condition record.WaitCondition, read func(*engine.Call) error,
 ) error {
+	if condition.Kind == record.WaitForResult && condition != record.AnyRecord && payloads != engine.AllPayloads {
+		if stopped := f.takeStoppedCall(id); stopped != nil {
+			return read(stopped)
+		}
+	}
 	owner, err := f.findOwner(ctx, id)
 	for message := (&request{kind: kindRead, instance: owner, callID: id, payloads: payloads, condition: condition}); err == nil; {
 		var answer *response
 		if answer, err = f.sendRequest(ctx, message); err == nil && condition.IsSatisfiedBy(answer.call.Summarize()) {
-			return read(&answer.call)
+			if err = read(&answer.call); condition.Kind == record.WaitForCancel && answer.call.State == base.StateCancelled {
+				f.cacheStoppedCall(&answer.call)
+			}
+			return err
 		}
 		message.condition.MinRevision = answer.call.Revision + 1
 	}

@@ -99,6 +99,7 @@ type Forwarder struct {
 	followedInstances map[string]bool
 	// owners caches the instance of each epoch.
 	owners       map[base.Epoch]string
+	stoppedCalls stoppedCallCache
 	leaderClocks []*leaderClock
 	// clocks holds the latest reading of each node's clock.
 	clocks map[string]clockReading
@@ -120,7 +121,8 @@ func New(host Host, options Options) *Forwarder {
 
 // Listen accepts the connections of both networks.
 func (f *Forwarder) Listen() error {
-	return errors.Join(f.requests.network.Listen("", &f.requests), f.queries.network.Listen("", &f.queries))
+	requests := &batchingHandler{handler: &f.requests, scheduler: f.scheduler}
+	return errors.Join(f.requests.network.Listen("", requests), f.queries.network.Listen("", &f.queries))
 }
 
 // CloseNetworks closes both networks. NoteClose must follow.

@@ -35,6 +35,8 @@ const (
 	// kindSubmitToInstance is the encoding of a kindSubmit whose call has an Instance. A node of wire version 5 would ignore that field, and
 	// instead refuses this kind.
 	kindSubmitToInstance
+	// kindOfferBatches is answered by batchingHandler.
+	kindOfferBatches
 )
 
 // request is an operation on an instance that another node may run.

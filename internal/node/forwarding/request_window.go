@@ -127,12 +127,12 @@ func (f *requestFlow) release(byteCount int) {
 // getWindowBytes returns how much of its window message occupies, or 0 if it needs none.
 //
 // A lookup at a former owner needs none, since the submission that causes it already occupies a window, and two instances can be each
-// other's former owners. Neither does a wait, except at release b445def9, which gives each a task.
+// other's former owners. Neither does a wait, except at release b445def9, which gives each a task. A cancel already has its window.
 func (f *Forwarder) getWindowBytes(message *request, target string) int {
 	switch isLocal := target == f.options.Node; {
-	case message.isForFormerOwner, isLocal && message.kind == kindRead, message.isWait() && f.host.ParksWaits(target):
+	case message.isForFormerOwner, message.kind == kindCancel, isLocal && message.kind == kindRead, message.isWait() && f.host.ParksWaits(target):
 		return 0
-	case isLocal && message.kind != kindCancel, message.isWait():
+	case isLocal, message.isWait():
 		return taskBytes
 	default:
 		return requestBytes + payloadFactor*len(message.call.Payload)
@@ -151,8 +151,6 @@ func (f *Forwarder) executeInWindow(ctx context.Context, message *request, targe
 		defer f.releaseWindow(flow, byteCount)
 		if key.isWait {
 			preemptingFlow = flow
-		} else if flow.isForCancels {
-			defer f.recordDuration(flow, f.getTime())
 		}
 	}
 	if target == f.options.Node {

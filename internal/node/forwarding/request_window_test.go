@@ -98,10 +98,11 @@ func TestFullWindowOfOneMethodDelaysNoOtherMethod(t *testing.T) {
 }
 
 func TestWaitingCancelsAreSentInOrderOfTheirCalls(t *testing.T) {
-	f, conn := newConnectedForwarder()
-	f.getFlow(windowKey{kind: kindCancel}, flowKey{}).minDuration = cancelDuration // The window keeps its size.
+	f, conn := newForwarderWithOwner(t)
+	window := windowKey{instance: ownerName, kind: kindCancel}
+	f.getFlow(window, flowKey{}).minDuration = cancelDuration // The window keeps its size.
 	startCancel := func(ctx context.Context, counter base.RecordID) {
-		go f.executeInWindow(ctx, &request{kind: kindCancel, callID: base.CallID{Epoch: 1, Counter: counter}}, "leader")
+		go f.Cancel(ctx, base.CallID{Epoch: 1, Counter: counter}) //nolint:errcheck // It ends with ctx.
 	}
 	var endRequests []context.CancelFunc
 	for range minOpenCancels {
@@ -116,7 +117,7 @@ func TestWaitingCancelsAreSentInOrderOfTheirCalls(t *testing.T) {
 	require.Eventually(t, func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return f.getFlow(windowKey{kind: kindCancel}, flowKey{}).waiters.Len() == 5
+		return f.getFlow(window, flowKey{}).waiters.Len() == 5
 	}, time.Minute, time.Millisecond)
 	for index, expected := range []base.RecordID{10, 50, 20, 40, 30} {
 		endRequests[index]()
