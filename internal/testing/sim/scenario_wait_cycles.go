@@ -22,8 +22,8 @@ func (s *simulation) drawWaitCycleMix() workload.Mix {
 	return mix
 }
 
-// scheduleScaleInWithOutage stops the siblings of the leaving instance for the start of its drain. Only that instance can then run
-// the children that the drain waits for.
+// scheduleScaleInWithOutage stops the siblings of the leaving instance for the start of its drain, in half of the seeds. Only that
+// instance can then run the children that the drain waits for.
 func scheduleScaleInWithOutage(s *simulation, duration time.Duration) func() error {
 	const pollInterval, outageDuration = 10 * time.Millisecond, 5 * time.Second
 	check, end := scheduleScaleIn(s, duration), s.Elapsed()+duration
@@ -43,6 +43,8 @@ func scheduleScaleInWithOutage(s *simulation, duration time.Duration) func() err
 			}
 		}
 	}
-	stopSiblings()
+	if s.Random().IntN(2) == 0 {
+		stopSiblings()
+	}
 	return check
 }
