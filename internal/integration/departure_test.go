@@ -18,6 +18,7 @@ import (
 func TestNodeThatHasLeftNoLongerVotes(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 3, discoveredLedger)
+	s.reduceTimeoutGrowth()
 	s.formService(0, 1, 2)
 	s.recordEntries(1)
 	s.publishNodes(0, 1)

@@ -96,6 +96,12 @@ func newLedgerServiceOnPort(t *testing.T, nodeCount int, settings callkernel.Ser
 	return s
 }
 
+// reduceTimeoutGrowth is for a test that waits for timeouts of the nodes, and tolerates failovers. By default, a busy
+// machine that delays a tick by 15 ms makes them 9 times as long.
+func (s *ledgerService) reduceTimeoutGrowth() {
+	s.ctx = base.WithEnvironment(s.ctx, base.Environment{AdjustLimits: func(limits *base.Limits) { limits.Replication.TimeoutPerQueueingDelay = 15 }})
+}
+
 func setUpLedger(ctx context.Context, k *callkernel.Kernel) error {
 	recordEntry.HandleTx(k, func(ctx context.Context, tx *callkernel.Tx, amount int) (rowCount int, err error) {
 		if _, err := tx.ExecContext(ctx, `INSERT INTO entries VALUES (?)`, amount); err != nil {

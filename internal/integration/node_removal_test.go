@@ -23,6 +23,7 @@ func requireReplicasNeeded(t *testing.T, err error) {
 func TestRemovedLineOfDeadNodeKeepsTheOtherCopies(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 4, listedLedger)
+	s.reduceTimeoutGrowth()
 	s.formService(0, 1, 2)
 	s.recordEntries(1)
 	s.abortNodes(2)
