@@ -160,7 +160,8 @@ func (m mutation) buildTestbed(ctx context.Context, directory string) (executabl
 		return "", err
 	}
 	executable = filepath.Join(directory, "testbed")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayPath, "-o", executable, "./cmd/testbed").CombinedOutput(); err != nil {
+	build := exec.CommandContext(ctx, "go", "build", "-ldflags=-s -w", "-overlay", overlayPath, "-o", executable, "./cmd/testbed")
+	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return executable, nil
