@@ -24,6 +24,8 @@ const (
 	CodeIdempotencyConflict Code = "idempotency_conflict"
 	CodeCallFinished        Code = "call_finished"
 	CodeTooManySignals      Code = "too_many_signals"
+	CodeUnknownCallback     Code = "unknown_callback"
+	CodeCallbackClosed      Code = "callback_closed"
 	CodeDeadlock            Code = "deadlock"
 	CodeRedriveRefused      Code = "redrive_refused"
 	CodeTerminated          Code = "terminated"

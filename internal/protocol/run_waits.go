@@ -13,7 +13,9 @@ import (
 
 // WaitCases holds the alternatives of a Select.
 type WaitCases struct {
+	// Signals also has the result of record.FormatCallbackSignal for each of Callbacks.
 	Signals    []string
+	Callbacks  []CallbackCase
 	Children   []base.CallID
 	HasTimeout bool
 	Timeout    time.Duration
@@ -49,12 +51,21 @@ func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection r
 			return selection, err
 		}
 	}
+	callbacks, err := m.loadAwaitedCallbacks(r, cases.Callbacks)
+	if err != nil {
+		return selection, err
+	}
 	startsTimeout := cases.HasTimeout && selection.TimeoutAt == 0
 	if startsTimeout {
 		selection.TimeoutAt = m.now.Wall.Add(max(cases.Timeout, 0))
 	}
-	m.decideSelection(r, &selection, cases, children)
-	if !selection.IsDecided() && !cases.HasTimeout && len(children) == 0 && r.channel.Retired {
+	if m.selectCallback(r, name, &selection, callbacks); !selection.IsDecided() {
+		m.decideSelection(r, &selection, cases, children)
+	}
+	if selection.IsDecided() {
+		m.closeAwaitedCallbacks(r, name, cases.Callbacks, callbacks)
+	}
+	if !selection.IsDecided() && !cases.HasTimeout && len(children)+len(callbacks) == 0 && r.channel.Retired {
 		return selection, errSignalsUnreachable
 	}
 	if !isSaved || startsTimeout || selection.IsDecided() {

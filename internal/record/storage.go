@@ -53,6 +53,7 @@ type Storage interface {
 	SignalStorage
 	FailedRunStorage
 	HoldStorage
+	CallbackStorage
 	RateLimitStorage
 	FairnessStorage
 

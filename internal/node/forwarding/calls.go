@@ -276,6 +276,8 @@ func (f *Forwarder) executeOnEngine(ctx context.Context, running *engine.Engine,
 		})
 	case kindSignal:
 		err = executeSignal(ctx, running, message)
+	case kindCallback:
+		answer, err = executeCallback(ctx, running, message)
 	case kindFindCompensation:
 		answer.call.ID, answer.call.State, err = running.FindCompensation(ctx, message.callID)
 	case kindRead:

@@ -24,7 +24,7 @@ var errRerouted = base.Errorf(base.CodeMoved, "the request did not reach the nod
 // confirmed state, after it has looked for the request's idempotency key.
 var conclusiveCodes = []base.Code{
 	base.CodeIdempotencyConflict, base.CodeCallFinished, base.CodeTooManySignals, base.CodeUnknownCall, base.CodeUnknownService,
-	base.CodeInvalidArgument, base.CodePayloadTooLarge,
+	base.CodeInvalidArgument, base.CodePayloadTooLarge, base.CodeUnknownCallback, base.CodeCallbackClosed,
 }
 
 // storageFaultCodes hide the outcome of an earlier attempt only until the fault is repaired or the instance moves.

@@ -35,6 +35,8 @@ const (
 	// kindSubmitToInstance is the encoding of a kindSubmit whose call has an Instance. A node of wire version 5 would ignore that field, and
 	// instead refuses this kind.
 	kindSubmitToInstance
+	// kindCallback gives the payload of call to the callback that has the name of call's method, and its idempotency key as the token.
+	kindCallback
 	// kindOfferBatches is answered by batchingHandler.
 	kindOfferBatches
 )
@@ -154,7 +156,7 @@ func (r *request) codeFields(c *binenc.Coder) {
 	c.CallID(&r.callID)
 	binenc.Uint(c, &r.condition.MinRevision)
 	binenc.Uint(c, &r.payloads)
-	if r.kind == kindSubmitToInstance {
+	if r.kind == kindSubmitToInstance || r.kind == kindCallback {
 		// Wire version 5 must be able to decode the optional fields of an unknown kind, and ignores what follows them.
 		c.Bytes(new([]byte))
 		c.Bool(new(bool))
@@ -162,6 +164,8 @@ func (r *request) codeFields(c *binenc.Coder) {
 		new(requestSuffix).codeFields(c)
 		binenc.String(c, &r.call.Instance)
 		r.call.CodeFields(c)
+	}
+	if r.kind == kindSubmitToInstance {
 		r.kind = kindSubmit
 	}
 }
