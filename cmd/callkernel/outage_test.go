@@ -34,10 +34,11 @@ func TestStatusReportsChildThatKeepsFailingUntilItIsRepaired(t *testing.T) {
 	d.Start()
 	id := kerneltest.Call(d.Nodes[0], book, "b1")
 	d.waitForOutput("because its error is not Permanent: handler_failed: the dock is closed", "calls", "show", id.String())
-	require.Contains(t, d.runCLI(6, "status").stdout, "suspended runs: 1")
+	d.waitForOutput("suspended runs: 1", "status") // During a slow commit, it reports only that the instance waits.
+	d.runCLI(exitUnhealthy, "status")
 	require.Contains(t, d.runCLI(0, "calls", "list", "--problem", "suspended").stdout, "booking.dock")
 
 	isRepaired.Store(true)
 	d.Nodes[0].WaitForState(id, callkernel.StateDone)
-	d.runCLI(0, "status")
+	d.waitForOutput("1 healthy, 0 with problems", "status")
 }

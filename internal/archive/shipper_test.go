@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -216,8 +217,13 @@ func TestDeletedArchiveGetsAnotherBase(t *testing.T) {
 	s := newTestService(t, 1)
 	s.config.Retention = 400 * time.Millisecond
 	s.startNodes()
-	s.insertRow(10)
 	s.waitUntilArchived()
+	insertedAfter := fmt.Sprintf("%016x", base.NewWallTime(time.Now()))
+	s.insertRow(10)
+	// A base that is being written would get its manifest after the deletion of its parts, which only a verification finds.
+	s.waitUntil("a base has the row, so that none is due", func() bool {
+		return slices.ContainsFunc(s.listFiles("bases"), func(path string) bool { return strings.Split(filepath.Base(path), "-")[4] > insertedAfter })
+	})
 	s.store.isBlocked.Store(true)
 	s.waitUntil("the archive is deleted", func() bool { return os.RemoveAll(filepath.Join(s.directory, "payments")) == nil })
 	s.store.isBlocked.Store(false)

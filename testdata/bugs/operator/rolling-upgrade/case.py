@@ -8,8 +8,15 @@ OLD_RELEASE, KEEP_FLAG = "b445def9", "-keep-old-formats"
 seed = int(os.environ.get("SEED", random.randrange(1 << 32)))
 choices, violations = random.Random(seed), {}
 
+def is_healthy():
+    """Accepts a node that is reported as slow. Two pauses cause that, and on a busy host it lasts for up to 10 minutes."""
+    status = execute_cli("status")
+    node_problems = [line for line in status.stdout.splitlines() if line.startswith("Node ")]
+    return status.returncode == 0 or (status.returncode == 6 and " 0 with problems, 0 without an answer" in status.stdout and
+                                      bool(node_problems) and all("The node is slow" in problem for problem in node_problems))
+
 def require_health(description):
-    if not wait_until_healthy(60):
+    if not wait_until(lambda: all(is_healthy() and not time.sleep(0.2) for _ in range(3)), 60, 0.3):
         execute_cli("status", is_printed=True)
         violations[f"unhealthy after {description}"] = 1
 
