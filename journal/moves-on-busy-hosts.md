@@ -20,10 +20,17 @@ Its followers' probes found the same share, so the score saw no better node. Onl
   Ignoring congested peers altogether would leave a real fault for ever if that end cannot move.
 - **A node that is short of CPU leaves only if its writers wait much longer than the reference.** The probe describes a process that wants a whole core. Below 5% of a core it leaves anyway.
   My first version applied this only on busy hosts. A burst of another process on an idle host then still moved two idle instances, since the load is 4 s old.
-- **It stays away while its host is busy,** for up to 10 minutes.
+- **It stays away while its host is busy,** and the node congested, for up to 10 minutes. Without the second condition, idle-priority work kept a node away.
 - **A node that lags on a busy host balances within 5 to 20 s,** and needs only one move of the budget. The target must still have the idle time.
 
 I rejected adding the writer's delay to the score. A follower with the same share of a core but less demand looks healthy, and the lagging instance then saturates it too.
 
 The new tests found two older bugs. The balancer chose a delegate for an instance that had already left its penalized node, which moved it once more between the followers.
 And from a timeout factor of 5, a broken link within a service was never noticed, because a node was forgotten after 10 s and suspected only after 11.
+
+Two later changes have only tests. A node with over 100 links waits a further 25 ms for each, up to 10 s: on 1,000 hosts, the first packet on an idle path can take seconds, and one link carries
+few of its calls. And for 2 minutes after a CPU probe, only a long delay starts another, since the probes took 2.4% of every core in a saturated model.
+
+## Result
+
+One run of `fleet` without faults on 100 other hosts, with 14% idle time and half the steal: 9 moves against 51, and no broken link.

@@ -296,6 +296,13 @@ func (m *Mux) getTestTicks(w *watch) int {
 	return unreachableTicks * max(w.reachedFactor, w.peerFactor, m.timeoutFactor) / m.timeoutFactor
 }
 
+// CountLinks returns the number of open links.
+func (m *Mux) CountLinks() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.openLinks)
+}
+
 // GetLinkTimeoutFactor returns the highest timeout factor of this node, of peer and of the node that reaches it.
 func (m *Mux) GetLinkTimeoutFactor(peer Peer) int {
 	m.mutex.Lock()

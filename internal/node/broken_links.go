@@ -15,12 +15,26 @@ import (
 // linkDelayPerFactor is that time for one such node and one such peer, for each timeout factor above 1.
 const linkDelayPerFactor = 3 * time.Second
 
+// A move delays the calls of all peers, and an idle link can take seconds for its first packet. So a link must also stay broken for
+// linkDelayPerLink for each of the node's links beyond maxPromptLinks, up to maxLinkCountDelay.
+const (
+	linkDelayPerLink  = 25 * time.Millisecond
+	maxPromptLinks    = 100
+	maxLinkCountDelay = 10 * time.Second
+)
+
 // failedLink is a link that has failed its test, and has had no answer since.
 type failedLink struct {
 	peer     mux.Peer
 	failedAt time.Duration
 	// timeoutFactor and reporterCount are the highest since then. The count includes this node.
 	timeoutFactor, reporterCount int
+}
+
+// computeDelay returns for how long the link must stay broken, on a node with linkCount links of which failedCount have failed.
+func (l failedLink) computeDelay(failedCount, linkCount int) time.Duration {
+	return linkDelayPerFactor*time.Duration((l.timeoutFactor-1)*l.reporterCount)/time.Duration(failedCount) +
+		min(linkDelayPerLink*time.Duration(max(linkCount-maxPromptLinks, 0)), maxLinkCountDelay)
 }
 
 // linkState holds the results of the tests of links. Node.mutex guards it.
@@ -73,7 +87,7 @@ func (n *Node) checkLinks() {
 	h.brokenLinks, h.hasUncongestedBrokenLink = nil, false
 	for _, peer := range failedPeers {
 		link := n.recordFailedLink(peer, reports)
-		if now-link.failedAt >= linkDelayPerFactor*time.Duration((link.timeoutFactor-1)*link.reporterCount)/time.Duration(len(failedPeers)) {
+		if now-link.failedAt >= link.computeDelay(len(failedPeers), n.mux.CountLinks()) {
 			h.brokenLinks, h.hasUncongestedBrokenLink = append(h.brokenLinks, peer), h.hasUncongestedBrokenLink || link.timeoutFactor == 1
 		}
 	}

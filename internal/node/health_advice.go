@@ -32,6 +32,8 @@ func (n *Node) explainHealth() string {
 		return fault + " It keeps its instances until the service's move budget has recovered."
 	case fault != "":
 		return fault + " Its instance cannot move, because it uses Open."
+	case h.slowScore.IsSlow && h.report.Penalty > 0 && n.awaitsIdleHost():
+		return "Other nodes run this node's instances until its host has idle CPU time, because of an earlier fault. " + describeSlowness(h.slowScore)
 	case h.slowScore.IsSlow && h.report.Penalty > 0:
 		return fmt.Sprintf("Other nodes run this node's instances for another %s, because of an earlier fault. %s",
 			n.getHealthStats().AvoidedFor.Round(time.Second), describeSlowness(h.slowScore))

@@ -54,8 +54,8 @@ func TestInstanceReturnsToStarvedNodeOnlyOnceItsHostHasIdleTime(t *testing.T) {
 		repair := newSlowCPUFault(600).inject(preferred)
 		f.callAllInstancesFor(slowLeaderTimeout)
 		repair()
-		preferred.IdleShare = 0.1
-		if err := f.checkServiceFor(2*time.Minute, time.Second, 0); err != nil {
+		preferred.IdleShare, preferred.TickDelay = 0.1, 10*time.Millisecond
+		if err := errors.Join(f.checkServiceFor(2*time.Minute, time.Second, 0), checkProblem(preferred, "until its host has idle")); err != nil {
 			return err
 		}
 		preferred.IdleShare = 0.5
