@@ -30,9 +30,25 @@ They leave the trace hash of `operator` unchanged, and were measured together: a
 - A record that equals the node's own is not decoded.
 - Each frame searched the list of connections.
 
+## A first start of hundreds of nodes
+
+`perf` over whole starts on five cores, one run each. The changes were measured together.
+
+| Start | Until the load | CPU time | That of the busiest node |
+|---|---|---|---|
+| 150 listed nodes with replicas | 23 s, then 19 s | 122 s, then 93 s | 1.9 s, then 1.5 s |
+| 300 single copies | 24 s, then 18 s | 104 s, then 76 s | 4.6 s, then 2.5 s |
+
+- A node sends only the entries that its peer has not been seen to have. The difference is taken from what the peer has sent or reported, never from what was sent to it, so it needs no acknowledgement.
+- The records of one pass are merged with each other first, so the result is encoded once.
+- A changed report waits while the previous one, times the connections, exceeds 4 MiB/s. That of the node that runs `init` lists every instance, and changed with each merge.
+- A single copy computes only its own order. The placement of all took 110 ms for 300 nodes on one host, because no candidate ever had a penalty of 0.
+- A pass of the reconciler visits the instances that the node holds, and no longer all of its service.
+- The timeout of a link's greeting grows with the node's congestion.
+
+300 nodes with replicas still do not start within 70 s on five cores: each gets 1.6% of a core, which its heartbeats and the testbed's polling nearly use up. In the simulator that start costs 0.28 s a node.
+
 ## Not done
 
-- **Sending only the changed entries of the record.** The bytes of a first start would stop growing. But a node counts a peer's record as merged before it creates a group, so a
-  lost full record would need its own acknowledgement. A first start happens once.
 - **Neighbors only, in a service with an instance count.** Its nodes keep two connections to each other node, and each tick visits them all. Formation, readiness and `Submit`
   read the reports of all nodes, so that is a redesign. At 150 nodes it costs under 1% of a core.

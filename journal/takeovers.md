@@ -85,7 +85,7 @@ One machine of 32 cores ran these side by side, on disjoint cores. The first two
 | `overload` | 0.9 and 0.8 | **Did not start** |
 
 **The first kill** gives a second instance to a saturated node. The database opened within 0.8 s, but the first result took 3.7 to 5.2 s. In an earlier trace, the other instance used over half of the
-CPU time meanwhile. A prototype that pauses the other writers halved the time to the first result. I left it out after the run of 2.9 s, which was a wrong guess, and it is the next step.
+CPU time meanwhile. I left the prototype that pauses the other writers out after the run of 2.9 s, which was a wrong guess. [It exists now](#priority).
 
 **`overload`** needs `init` of 900 single copies, which did not end within 150 s on 10 or on 20 cores. In a profile of 450, each waiting node used 7.5 ms a second: it ticks, probes the first three nodes,
 and scans its service's names. The initializer gets one share of the saturated cores, and needs two handshakes per node. Waiting nodes should be quiescent.
@@ -109,3 +109,14 @@ So the manual no longer advises many instances per node. The first run had a p99
 
 A profile of the node that ran `init` showed another cause than the waiting nodes: it spent 70% of a core on decoding membership records, of which each other node sent one or more a second, and the reports queued behind them.
 A cache of decoded records gained nothing, since nearly all differ. Now a later large record replaces an undecoded one, and the reconciler decodes eight per pass. `overload` then started within 65 s on 28 cores, in one run.
+
+## Priority
+
+For 3 s after a group loses its leader, the other writers of its congested nodes wait after each step, for at most 750 ms. The first kill of `failover-saturated` alone, on five cores, two runs each:
+
+| The wait | From the kill to the last waiting call | |
+|---|---|---|
+| None | 3.7; 4.3 s | |
+| 6 times the step, if the batches are large | 1.7; 1.8 s | Rejected. On a busy fleet every writer qualifies, and most of its step is a wait for the followers |
+| The same, only if the step has left work | 3.3; 2.5 s | Flow control keeps the backlog at the callers, so few steps do |
+| **16 times the step without its commit** | 1.9; 1.9 s | Kept. A writer that uses little CPU time hardly waits |

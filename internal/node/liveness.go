@@ -24,6 +24,14 @@ import (
 // changeRepeatTime is how long a changed report is repeated to every connection, because a frame may be lost.
 const changeRepeatTime = 5 * reportInterval / 2
 
+// A change of the report waits while the previous one, times its connections, has used up reportBytesPerSecond. The node that runs
+// "init" has a connection to every other one, and a report that lists them all.
+const (
+	reportBytesPerSecond = 4 << 20
+	// minPacedReportBytes is the total below which no change waits.
+	minPacedReportBytes = 256 << 10
+)
+
 // probeFrame asks for the receiver's report. Only a node whose report has AnswersProbes gets one.
 var probeFrame = []byte(`{"probe":true}`)
 
@@ -141,12 +149,13 @@ func (t *memberTable) sendReport(encoded []byte) {
 	// On a congested node, changes wait for the next repetition. Each is a packet to every node of the service. A successor
 	// that misses the start of a handover would count a failover, and one that misses its end would dial every peer.
 	isHandingOver := slices.ContainsFunc(n.running, func(running *instance) bool { return running.isStopping })
-	canSendChange := n.timeoutFactor <= 2 || n.isLeaving || isHandingOver || t.wasHandingOver
+	canSendChange := n.timeoutFactor <= 2 && now >= t.nextChangeTime || n.isLeaving || isHandingOver || t.wasHandingOver
 	if t.wasHandingOver = isHandingOver; now < t.nextReportTime && (!hasChanged || !canSendChange) {
 		return
 	}
 	if t.published, t.nextReportTime = encoded, getRepeatTime(now); hasChanged {
 		t.repeatEndTime = now + changeRepeatTime
+		t.nextChangeTime = now + time.Duration(max(len(encoded)*len(t.conns)-minPacedReportBytes, 0))*time.Second/reportBytesPerSecond
 	}
 	for _, conn := range t.conns {
 		if now < t.repeatEndTime || !conn.report.AnswersProbes || !n.hasTimeouts() {

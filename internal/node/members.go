@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
@@ -36,6 +37,8 @@ type member struct {
 	isMerged bool
 	// knownOwnVersion is the latest version of this node's entry that the member has reported to have.
 	knownOwnVersion uint64
+	// knownRecord is included in the member's record, or is zero.
+	knownRecord membership.Record
 }
 
 // memberTable exchanges reports with the nodes of the service. It dials all
@@ -62,6 +65,8 @@ type memberTable struct {
 	published    []byte
 	// nextReportTime is when published is repeated. From repeatEndTime on, only nodes that send no probes get the repetitions.
 	nextReportTime, repeatEndTime time.Duration
+	// nextChangeTime is the earliest time at which a changed report is sent.
+	nextChangeTime time.Duration
 	// wasHandingOver says that the previous report had an instance that was stopping.
 	wasHandingOver bool
 	livenessState

@@ -90,14 +90,14 @@ func (n *Node) explainLostInstances() string {
 	if !isCounted && n.formation.ownCreation == 0 || isCounted && n.getTime()-n.startTime < responseTimeout {
 		return ""
 	}
-	missing := slices.DeleteFunc(n.listMissingInstances(), n.hasAnyRewrittenFile) // The problem of such a replica names the way forward.
-	if !isCounted {
-		if missing = slices.DeleteFunc(missing, func(name string) bool { return name != self }); len(missing) > 0 {
-			if awaited := n.listAwaitedNodes(); len(awaited) > 0 {
-				return fmt.Sprintf("The node has no replica of instance %s, and waits until %s can say whether the instance exists.", self, formatNames(awaited))
-			} else if n.mayCreateOwnGroup() {
-				return ""
-			}
+	missing := slices.DeleteFunc(n.listMissingInstances(), func(name string) bool {
+		return !isCounted && name != self || n.hasAnyRewrittenFile(name) // The problem of such a replica names the way forward.
+	})
+	if !isCounted && len(missing) > 0 {
+		if awaited := n.listAwaitedNodes(); len(awaited) > 0 {
+			return fmt.Sprintf("The node has no replica of instance %s, and waits until %s can say whether the instance exists.", self, formatNames(awaited))
+		} else if n.mayCreateOwnGroup() {
+			return ""
 		}
 	}
 	if len(missing) == 0 {

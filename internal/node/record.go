@@ -16,8 +16,11 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
-// recordFanOut bounds the connections that get the record in one pass, apart from new ones. The others get it from those.
-const recordFanOut = 4
+// One pass sends the record to recordFanOut connections apart from new ones, or to one of each connsPerRecord. The others get it from those.
+const (
+	recordFanOut   = 4
+	connsPerRecord = 32
+)
 
 // A record of over maxPromptRecordBytes is decoded by a later pass of the reconciler, which takes maxRecordsPerPass of them.
 const (
@@ -151,7 +154,7 @@ func (n *Node) sendRecord() {
 	}
 	remainingCount, offset := 0, 0
 	if now >= record.nextSendTime {
-		remainingCount, offset, record.nextSendTime = recordFanOut, n.random.IntN(len(conns)), now+tickInterval/2
+		remainingCount, offset, record.nextSendTime = max(recordFanOut, len(conns)/connsPerRecord), n.random.IntN(len(conns)), now+tickInterval/2
 	}
 	isSent := map[string]bool{}
 	for index := range conns {
@@ -163,10 +166,22 @@ func (n *Node) sendRecord() {
 		if !isDue && conn.sentDigest != 0 {
 			continue
 		}
-		conn.Send(record.frame)
+		conn.Send(n.encodeRecordFor(conn))
 		conn.sentDigest, conn.resendTime, isSent[conn.report.Node] = record.digest, now+reportInterval, true
 		remainingCount--
 	}
+}
+
+// encodeRecordFor omits what the peer of conn is known to have. Every node changes its entry at a first start, so whole records
+// would cost each node time in proportion to the square of their number.
+func (n *Node) encodeRecordFor(conn *reportConn) []byte {
+	record, m := &n.record, n.members.findSender(conn)
+	if m == nil || len(m.knownRecord.Nodes) == 0 || record.Deployment == 0 || m.knownRecord.Deployment != record.Deployment ||
+		conn.report.Deployment != record.Deployment {
+		return record.frame
+	}
+	encoded, _ := record.Subtract(m.knownRecord).Encode()
+	return slices.Concat(recordFramePrefix, encoded, []byte("}"))
 }
 
 func decodeRecordFrame(frame []byte) (received *membership.Record, isRecord bool, err error) {
@@ -204,18 +219,33 @@ func (t *memberTable) decodeLargeRecords() {
 // mergeRecords merges the records that have arrived from nodes of this deployment, or of the one that this node joins.
 func (n *Node) mergeRecords() {
 	n.members.decodeLargeRecords()
+	var received []membership.Record
+	for _, conn := range n.members.conns {
+		if conn.record == nil || conn.report.Layout != n.layout || !n.acceptsRecord(conn.record) {
+			continue
+		}
+		if n.record.Deployment == 0 { // The id decides which further records are accepted.
+			n.setRecord(n.record.Merge(*conn.record))
+		} else {
+			received = append(received, *conn.record)
+		}
+		if m := n.members.findSender(conn); m != nil && len(conn.record.Nodes) >= len(m.knownRecord.Nodes) {
+			m.knownRecord = *conn.record
+		}
+		conn.record, conn.isMerged = nil, true
+	}
+	if len(received) > 0 {
+		for _, other := range received[1:] {
+			received[0] = received[0].Merge(other)
+		}
+		n.setRecord(n.record.Merge(received[0]))
+	}
 	own, _ := n.record.FindNode(n.options.Self.Name)
 	for _, conn := range n.members.conns {
-		if received := conn.record; received != nil && conn.report.Layout == n.layout && n.acceptsRecord(received) {
-			conn.record = nil
-			n.setRecord(n.record.Merge(*received))
-			conn.isMerged = true
-			own, _ = n.record.FindNode(n.options.Self.Name)
-		}
 		if m := n.members.findSender(conn); m != nil {
 			isEqual := conn.report.RecordDigest == n.record.digest
 			if m.isMerged = m.isMerged || conn.isMerged || isEqual || conn.report.RecordDigest == 0; isEqual {
-				m.knownOwnVersion = own.Version
+				m.knownOwnVersion, m.knownRecord = own.Version, n.record.Record
 			}
 		}
 	}

@@ -118,6 +118,9 @@ func (t *memberTable) HandleDialError(peer string, err error) {
 func (t *memberTable) HandleClose(conn base.Conn, _ error) {
 	t.node.update(func() {
 		if closed := t.byConn[conn]; closed != nil {
+			if m := t.byName[closed.report.Node]; m != nil { // A node that discards its record closes its connections.
+				m.knownRecord = membership.Record{}
+			}
 			t.setConnNode(closed, "")
 			t.conns = slices.DeleteFunc(t.conns, func(other *reportConn) bool { return other == closed })
 			delete(t.byConn, conn)

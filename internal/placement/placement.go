@@ -35,7 +35,12 @@ func Compute(instances []string, nodes []Node, replicaCount int) Placement {
 	instances = slices.Sorted(slices.Values(instances))
 	placer := placer{nodes: make(map[string]Node, len(nodes)), loads: map[string]int{}, placement: make(Placement, len(instances))}
 	nodeNames := make([]string, len(nodes))
+	// A host that all nodes share decides nothing, but would make each choice visit all of them.
+	hasOneHost := !slices.ContainsFunc(nodes, func(node Node) bool { return node.Host != nodes[0].Host })
 	for index, node := range nodes {
+		if hasOneHost {
+			node.Host = ""
+		}
 		placer.nodes[node.Name], nodeNames[index] = node, node.Name
 	}
 	rankings := make([][]string, len(instances))

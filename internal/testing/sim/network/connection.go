@@ -100,6 +100,9 @@ func (c *connection) receiveFrame(frame []byte) {
 	network := c.getNetwork()
 	network.FrameCount, network.ByteCount = network.FrameCount+1, network.ByteCount+len(frame)
 	network.world.HashBytes(frame)
+	if network.ObserveLinkFrame != nil {
+		network.ObserveLinkFrame(frame)
+	}
 	if content := mux.GetStreamContent(frame); network.ObserveFrame != nil && content != nil {
 		network.ObserveFrame(c.remote.endpoint.host.name, c.endpoint.host.name, content)
 	}

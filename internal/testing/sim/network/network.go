@@ -34,6 +34,8 @@ type Network struct {
 	SocketBufferBytes int
 	// ObserveFrame, if set, sees each frame just before its receiver does.
 	ObserveFrame func(sender, receiver string, frame []byte)
+	// ObserveLinkFrame also sees those of the nodes' own protocols, each with its prefix.
+	ObserveLinkFrame func(frame []byte)
 	// FrameCount and ByteCount count the delivered frames of all streams.
 	FrameCount, ByteCount int
 
