@@ -68,8 +68,7 @@ type TerminateRequest = base.TerminateRequest
 //
 // It returns [ErrCallFinished] or [ErrUnknownCall] if this instance has no open run of the call.
 func (k *Kernel) TerminateRun(ctx context.Context, request TerminateRequest) error {
-	terminate := func(machine *protocol.Machine) error { return machine.TerminateRun(&request) }
-	if err := k.engine.Apply(ctx, terminate); GetCode(err) != CodeUnknownCall || request.RunID != 0 {
+	if err := k.engine.TerminateRun(ctx, &request); GetCode(err) != CodeUnknownCall || request.RunID != 0 {
 		return err
 	}
 	// A snapshot finds a run that waits on disk without delaying the writer.
@@ -79,5 +78,5 @@ func (k *Kernel) TerminateRun(ctx context.Context, request TerminateRequest) err
 	}); err != nil {
 		return err
 	}
-	return k.engine.Apply(ctx, terminate)
+	return k.engine.TerminateRun(ctx, &request)
 }

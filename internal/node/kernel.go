@@ -41,6 +41,8 @@ type Kernel struct {
 	// activeEngine is the latest engine that was seen in base.ModeActive.
 	activeEngine atomic.Pointer[engine.Engine]
 	queries      forwarding.QueryRegistry
+	// terminationGuard is nil unless package callkernelpg is attached.
+	terminationGuard atomic.Pointer[TerminationGuard]
 
 	// Node.mutex guards the remaining fields.
 	registrations []engine.Registration

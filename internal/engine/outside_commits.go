@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"context"
+	"runtime/debug"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+)
+
+// These operations serve handlers whose effect is a commit in an outside database.
+
+// DisableCancelWith is DisableCancel in one transaction with fn, which thus commits only for the current attempt of an open run.
+func (r *Run) DisableCancelWith(ctx context.Context, fn TxFunc) error {
+	return r.checkUnsavedError(ctx, r.apply(ctx, func() error {
+		err := r.engine.runFunction(ctx, fn)
+		if err == nil {
+			r.engine.machine.DisableCancel(r.attempt)
+		}
+		return err
+	}))
+}
+
+// ApplyIf is Apply in one transaction with check, unless that fails.
+func (e *Engine) ApplyIf(ctx context.Context, check TxFunc, change func(*protocol.Machine) error) error {
+	return e.Apply(ctx, func(machine *protocol.Machine) error {
+		if err := e.runFunction(context.WithoutCancel(ctx), check); err != nil {
+			return err
+		}
+		return change(machine)
+	})
+}
+
+// GetIncarnation returns the incarnation of the database. tx must not be that of a View.
+func (tx *Tx) GetIncarnation() base.Incarnation { return tx.engine.machine.GetIncarnation() }
+
+// DescribePanic returns the error for a recovered value, and the stack without the values of arguments.
+func DescribePanic(value any) (_ *base.Error, stack string) {
+	return describePanic(value), removeArguments(string(debug.Stack()))
+}
