@@ -15,3 +15,15 @@ They are steps of their own now. The move of the black-box tests left two mutati
 **Scripts.** CI selected them through the known issues, so each fix removed its script from CI. `.ci/reproductions` keeps those, and adds the scripts of the documented limits.
 
 **Disk.** Each mutation and each script harness adds its build to Go's cache. Several full runs from different checkouts filled 68 GB.
+
+## The tail of the run
+
+With the next features a run took 14 min 19 s and 326 core-minutes. After 10 minutes only two steps were left, with 12 processes: the race tests of the simulator and of
+`callkerneltest`. All idle threads have one weight, so a step with few threads had got a fraction of a core for each.
+
+| Option | Result |
+|---|---|
+| **More processes for the simulator, and `nice` 10 for the two steps with few threads** | Chosen. The simulator's plain tests also left the chain in real time, which they had held for 5 minutes |
+| **One process for each race test** of the CLI, `integration` and `callkernelhttp` | Chosen. Their tests wait for product timeouts, and shared the allocator's mutex |
+| `GOGC=300` for the idle steps | Not tried. The simulator's heap grows without bound from 400 on |
+| Fewer simulated hours in the longest test of `callkerneltest` | Rejected, since that changes its workload. A seed takes 10 s without the race detector, half of it in the nodes' reconcilers |

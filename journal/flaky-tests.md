@@ -42,3 +42,23 @@ failed no test without the race detector.
 `TestOldReleaseRefusesOnlyASignalWhoseKeyIsUnused` failed once in its cleanup, while two CI runs shared the machine: the first `Shutdown` returned `ErrReplicasNeeded`.
 That cleanup passes a context that has ended, and no test waits for all copies, so the refusal is a valid answer. The state of the replicas in that run was not recorded.
 The cleanup now accepts that one error, which is looser. The tests' own assertions are unchanged, and the simulator checks `Shutdown` against G10.
+
+## Tests on starved cores
+
+Two runs of CI on a busier machine each failed one test that had always passed. So the packages with real clocks ran in a loop, four at a time on four cores with 12 parallel
+tests each, some under the race detector. Most runs also had pauses of the process, or freezes of their own ext4 image, of up to 2.5 s. The loop reproduced the second failure at its first attempt.
+
+| Test | Cause | State |
+|---|---|---|
+| `TestSQLBlocksNeitherCallsNorAHandover` | A command prints a progress line after 10 s, and `randomblob` took that long under the race detector. The first guess, a race between two errors, was wrong | The CLI's tests omit progress lines, which have their own test. With `zeroblob` it takes 1.3 s |
+| `TestSQLReturnsTheRowsOfEveryInstanceOrNone` | **A bug.** A client that timed out closed its connection, and could still read the node's `internal: context canceled`. The command then ended without a retry | Fixed, with `TestStreamIgnoresTheNodesErrorForItsOwnCancel` |
+| `TestNodeThatHasLeftNoLongerVotes`, `TestRemovedLineOfDeadNodeKeepsTheOtherCopies` | They wait until a node is dead. Congestion multiplies that timeout, so they took up to 90 and 54 s | Their timeouts grow a tenth as fast: 22 and 15 s under load |
+| `TestHostResumesAfterAKillAndSummariesMerge`, `TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck` | The timeline began 1 and 3 s after the hosts were launched, whether or not they ran | If an instance is missing at the start, the hosts are discarded before any fault, and the delay doubles |
+| `TestCallWithoutKeyAvoidsInstanceWhoseHandlerFailsQuickly` | One slow sync of the healthy callee diverts calls, as it should | It uses simulated time, with the same bound |
+| `TestStatusReportsChildThatKeepsFailingUntilItIsRepaired` | During a slow commit, `status` shows only that the instance waits | It waits for each output |
+| `TestDeletedArchiveGetsAnotherBase` | By reading: the deletion fell between the parts of a base and its manifest. The node looks only for the manifest | The test waits until no base is due. Such a base stays broken until the next one, and `archive --verify` is the check for it |
+| `operator/rolling-upgrade` | Its pauses got a node reported as slow. A busy host extends that hold to 10 minutes, and CI's host is always busy | It accepts that one report, which is **looser.** Every instance must still be healthy |
+| `TestOutdatedSilenceDemotesNobody` | On 10 of 40 seeds, the node that it killed was the leader. No successor knows that node's exact silence, so the outdated one demotes it after 10 s instead of 60 | It kills a follower. The early demotion is safe, and unchanged |
+| `TestOlderSchemaVersionNeverRunsMigratedInstance` | Repeated pauses of up to 2.5 s got the only node that had not restarted reported as slow | **Open,** like any test that expects a placement |
+| `TestBackupRefusesEmptyUnconfirmedDatabase` | `Open` returns after 2 s on a frozen disk, and the fence follows | **Open** for each test that expects a fence from `Open` |
+| `TestPageStaysLiveWhileInstanceHangs` | A dozen browsers on one core used up its 90 s | Unchanged |

@@ -774,3 +774,26 @@ A model tester, who had written none of them, read their differences from de3bb0
 | `lost-disks` forces a recovery only for replaced files; `callers_cut_off` has 2 s without a call first; `runs-of-b445def9-charge-once` requires a suspension | Stricter | |
 | Two more blocked links in `TestLeaderInTermOfForkContinuesAfterForkHasStopped`; `KeepHeartbeats` in the check of balance; the wait for placed leaders in `TestCommandsFollowInstanceThroughFailover` | As strict. Each establishes a premise, and no assertion or timeout changed | |
 | The order of the cancel window and of `cancel_after_disable.txt`; floats in the canonical decoder; three mutations that follow moved code | As strict | |
+
+## Checks that changed up to 63cdc8ef
+
+A model reviewer, who had written none of them, read the changes that the previous section had left, and every test that was changed after it.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| `known-demoted-voter-stall` expects the wait, and no longer samples twice (5da70223, e5ad8f90) | Forced by the cold-start rule, and stricter: all four instances must also return. One sample must still show all four committing | |
+| 9e315e09 and 518c82d4 | They change or delete no check. 518c82d4 adds one | |
+| `batch_delay_test.go` became `commit_pacer_test.go`, whose interval later went from 18 to 17 ms | As strict. Each of the nine tests has a successor, and the cutoff for large batches is in `inbox_test.go`. The number of probes may now be off by one in ten | |
+| `request_window_test.go` moved to `forwarding` | As strict. Its two tests keep their inputs and assertions | |
+| `replaced_instances_are_not_fenced` patches `fenceUnreplacedService`, and a Go test detects it | Forced: that function also fences what the former mutation left unfenced. **Less coverage:** no mutation shows that the `locks` scenario notices a missing fence, and the integration tests of replacements pass without the former term in `drawID` | |
+| The mutation that stores a manifest before its commits was dropped | **A rule without a check** | `TestManifestIsStoredAfterTheCommitsThatCompleteItsBase` failed with it in the four runs that were read. It is no mutation of CI, since the detection depends on a delay of 200 ms |
+| `wait-cycles` stops the siblings of a draining instance | Same checks, but **the former workload ran in no seed** | Half of the seeds have no outage. 6 of 200 reach `drain_dependency_bound` |
+| The CPU fault of `slow-nodes` is 400 to 480 instead of 500 to 1,000 | No earlier check existed. A mild fault is the harder one to detect, but **a core whose queue grows without bound is not covered.** The simulated core delays no timer, so only the testbed's `slow_cpu` shows that | Open |
+| `archive` accepts `corrupt` for a time past the retention, and bounds no lag in a seed with a paused leader | No earlier check existed. Every restored state must still be a committed one, and a gap still fails. Both are **wider than their causes:** the first needs no late write, and the second covers all instances. `testbed run restore`, now in CI, bounds the lag under pauses | Open |
+| The known issue of unbalanced instances was closed without a test | Sound. It was the simulator's stop of heartbeats, and `checkBalanced` still runs in every seed of `failover` and `slow-nodes` | |
+| The two setups in `groups` | See the previous section | |
+| `TestNothingRunsBeforeInitAndItsLock` requires `CheckReady` of each node; two fairness tests reset their counters for each seed; the mapped file's tests follow a rename | As strict. The reset is stricter, since a second seed began with the first one's counts | |
+| The testbed writes a host's lock once its nodes have created their instances | No check changed | |
+
+`raft-groups` now has the step `markCurrent`, which takes up to 5 ms and fails one time in ten. Its 2,000 seeds, 500 of `restart-proof` and 200 of `raft-overload` pass.
+`TestOverloadCausesNoElectionAndNoDemotion` passes with it. The reviewer's own changes to tests are in [flaky-tests.md](flaky-tests.md#tests-on-starved-cores), and have no second reader.

@@ -16,6 +16,8 @@ Each test failed with the change in the last column, and passes without it.
 | Broken links, balancing and idle dials (511b106, 0677249, d363a68) | `TestOnlyNodeWithManyBrokenLinksHandsOver`, `TestIdleNodeAcceptsOneInstanceAtATime` and `TestLeaderDialsNoIdlePeerAfterPlannedMove`, which existed | The respective rule is disabled |
 | The audit missed an abandoned commit that was reported as refused | `TestAbandonedCommitIsReportedAsUnknown` | That bug is planted |
 | The audit missed an unsaved timeout of a `Select` | `TestSelectKeepsItsTimeoutAfterClockStepsBack` | That bug is planted |
+| Two forced replicas resumed once neither sent heartbeats to the other | `TestForcedReplicasStayStoppedWithoutHeartbeatsOfTheOtherHistory` | `renewForkEvidence` is not called |
+| A restarted replica of a new group passed for an interrupted conversion | `TestReopenedReplicaOfNewGroupStillNeedsItsLog` | `continueFrom` leaves `minLabelIndex` at 0 |
 
 Two existing tests passed without their fix. That of the second group only required that no call ran, and now also counts the databases on the disks.
 That of the probes had one peer, which the rotating probe reached on every tick, and now also runs with 50.
