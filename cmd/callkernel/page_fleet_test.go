@@ -120,9 +120,9 @@ func TestPageShortensTextsPutsProblemsFirstAndKeepsFocus(t *testing.T) {
 func TestPageShowsNodesReplicasAndFailover(t *testing.T) {
 	t.Parallel()
 	b, d := startBrowser(t), startListedNodes(t)
-	leader := d.waitForStatus(0, hasCopies(3))[0].Replica.Leader
 	b.runActions(chromedp.Navigate(d.startUI()))
 	b.waitForText("1 of 1 instances answer, and 3 of 3 nodes")
+	leader := d.waitForStatus(0, hasCopies(3))[0].Replica.Leader // The instance can move while the page loads.
 	d.stopAtOnce(d.findNode(leader))
 	b.waitForText("The instance has 2 of its 3 copies")
 	b.waitForText("Node " + leader + " of payments")
