@@ -31,10 +31,17 @@ type cpuProbe struct {
 	isRunning bool
 	// isRequested says that waits for a processor can explain why this node is slow. wasRequested stays set until health.slowTime is 0.
 	isRequested, wasRequested bool
+	// isForPeer says that only a peer needs the probes. They then start no suspicion here, which would spread through a busy service.
+	isForPeer bool
 }
 
 // getOwnWait deducts slownessMargin, so that a share of 0.3 cores or more makes no node slow by itself.
-func (p *cpuProbe) getOwnWait() time.Duration { return min(p.waits[0], p.waits[1]) - slownessMargin }
+func (p *cpuProbe) getOwnWait() time.Duration {
+	if p.isForPeer {
+		return 0
+	}
+	return min(p.waits[0], p.waits[1]) - slownessMargin
+}
 
 // tickCPUProbe takes whether the score is much longer than its reference.
 func (n *Node) tickCPUProbe(now time.Duration, isSlower bool) {
@@ -50,9 +57,9 @@ func (n *Node) tickCPUProbe(now time.Duration, isSlower bool) {
 	}
 	isSuspicious := h.ReferenceScore > 0 && cpuDelay > slownessFactor*h.ReferenceScore+minSuspiciousWait &&
 		(probe.dueAt == 0 || now > probe.dueAt+cpuProbeBackoff || IsMuchLonger(cpuDelay, h.ReferenceScore))
-	needsRepetition := probe.waits[0] > 2*slownessMargin && probe.waits[1] == 0
-	if !isSuspicious && !needsRepetition && !probe.wasRequested &&
-		!slices.ContainsFunc(n.peers, func(p *peer) bool { return n.hasCurrentScore(p) && p.needsCPUProbes }) {
+	needsRepetition := !probe.isForPeer && probe.waits[0] > 2*slownessMargin && probe.waits[1] == 0
+	probe.isForPeer = !isSuspicious && !needsRepetition && !probe.wasRequested
+	if probe.isForPeer && !slices.ContainsFunc(n.peers, func(p *peer) bool { return n.hasCurrentScore(p) && p.needsCPUProbes }) {
 		probe.waits = [2]time.Duration{}
 		return
 	}
@@ -62,7 +69,7 @@ func (n *Node) tickCPUProbe(now time.Duration, isSlower bool) {
 		wait := max(measureWait(cpuProbeWork, cpuProbeTimeout), 1)
 		n.mutex.Lock()
 		delay := cpuProbeInterval
-		if wait > 2*slownessMargin && probe.waits[0] <= 2*slownessMargin {
+		if wait > 2*slownessMargin && probe.waits[0] <= 2*slownessMargin && !probe.isForPeer {
 			delay, probe.waits[0] = cpuProbeRetryDelay, 0
 		}
 		probe.waits, probe.dueAt, probe.isRunning = [2]time.Duration{wait, probe.waits[0]}, n.scheduler.Now().Monotonic+delay, false

@@ -105,3 +105,19 @@ func TestSlightlyLateTicksCauseFewCPUProbes(t *testing.T) {
 		return nil
 	})
 }
+
+// Every probe waits, as on hosts without idle time, but only one node has a reason for one.
+func TestCPUProbesDoNotSpreadThroughBusyService(t *testing.T) {
+	const nodeCount, maxProbeCount = 20, 15
+	runFleetScript(t, callkernel.Service{Name: "trucks"}, nodeCount, func(f *fleet) error {
+		for _, m := range f.machines {
+			m.ProbeWait = 300 * time.Millisecond
+		}
+		f.machines[0].TickDelay = 10 * time.Millisecond
+		f.callAllInstancesFor(40 * time.Second)
+		if count := f.Counters["cpu_probe"]; count > maxProbeCount {
+			return fmt.Errorf("the nodes made %d probes, expected at most %d", count, maxProbeCount)
+		}
+		return nil
+	})
+}
