@@ -141,3 +141,15 @@ func TestConnectingCallersLimitTurns(t *testing.T) {
 	m.run(time.Second, 1)
 	require.GreaterOrEqual(t, m.run(time.Second, 1), 90)
 }
+
+func TestShortBacklogsOfManyCallersAreNotPaced(t *testing.T) {
+	m := newModel(t, 130, 50, 240*tick)
+	m.run(time.Second, 1)
+	for _, caller := range m.callers {
+		caller.backlogCalls = minDemandCalls / 2
+	}
+	m.run(3*time.Second, 1)
+	for index, caller := range m.callers {
+		require.Zero(t, caller.backlogCalls, "caller %d", index)
+	}
+}
