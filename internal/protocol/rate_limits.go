@@ -66,6 +66,7 @@ type rateLimitTable struct {
 
 type rateLimit struct {
 	*ratelimit.Limiter
+	touchFlag
 
 	name    string
 	machine *Machine
@@ -211,11 +212,12 @@ func (l *rateLimit) Save(stored *record.RateLimit) {
 	m := l.machine
 	m.storage.SaveRateLimit(stored)
 	m.forceCommit()
-	m.onRollback(func() {
-		l.NoteRollback()
-		m.scheduler.SetGateOpen(&l.gate, false)
-	})
+	m.onRollback(func() { l.EndTransaction(false) })
+	m.touch(l)
 }
+
+// reconcile follows a transaction that has called Save. After a rollback, nothing is left for it to do.
+func (l *rateLimit) reconcile(*Machine) { l.EndTransaction(true) }
 
 // issuePermit returns nil for a method without a limit. Otherwise the gate of that must be open.
 func (m *Machine) issuePermit(target *method) *ratelimit.Permit {

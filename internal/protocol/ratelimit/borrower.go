@@ -42,21 +42,23 @@ type lot struct {
 	count int
 	// usableUntil leaves half of the validity for the commit that starts a task.
 	receivedAt, usableUntil time.Duration
+	// isUncommitted says that the instance has granted it to itself in the current transaction. A short handler would use it before the commit.
+	isUncommitted bool
 }
 
 func getMaxUseReserve(rate Rate) time.Duration { return time.Duration(rate.Count) * rate.getMargin() }
 
-func (b *borrower) addLot(grant grantReference, count int, now time.Duration) {
-	b.lots = append(b.lots, lot{grant: grant, count: count, receivedAt: now, usableUntil: now + (grant.expiresAt-now)/2})
+func (b *borrower) addLot(grant grantReference, count int, now time.Duration, isUncommitted bool) {
+	b.lots = append(b.lots, lot{grant: grant, count: count, receivedAt: now, usableUntil: now + (grant.expiresAt-now)/2, isUncommitted: isUncommitted})
 	b.pooledCount += count
 }
 
 // canIssue reports whether a task may start at now.
 func (b *borrower) canIssue(now time.Duration) bool {
-	return b.pooledCount > 0 && b.pacer.getAllowance(now, now) > 0
+	return b.pooledCount > 0 && !b.lots[0].isUncommitted && b.pacer.getAllowance(now, now) > 0
 }
 
-// issue requires a pooled permit.
+// issue requires canIssue.
 func (b *borrower) issue(now time.Duration, rate Rate) *Permit {
 	permit := &Permit{grant: b.lots[0].grant}
 	if b.lots[0].count--; b.lots[0].count == 0 {

@@ -210,7 +210,7 @@ func (l *Limiter) getSession(instance string) uint64 {
 	return l.host.GetSession(instance)
 }
 
-// send applies a message to the instance itself at once, so that a task starts in the transaction that grants its permit.
+// send applies a message to the instance itself at once.
 func (l *Limiter) send(instance string, message wire.Message) {
 	if instance == l.self {
 		l.applyMessage(instance, message)
@@ -233,21 +233,25 @@ func (l *Limiter) scheduleCheckpoint() {
 	}
 }
 
-// NoteRollback must follow the rollback of a transaction in which Host.Save was called. The instance's own grants are then not stored.
-func (l *Limiter) NoteRollback() {
-	l.isDirty = true
-	l.borrower.returnLots(l.now, func(returned *lot) int {
-		if returned.grant.link.instance == l.self {
-			return returned.count
+// EndTransaction must follow each transaction in which Host.Save was called.
+func (l *Limiter) EndTransaction(hasCommitted bool) {
+	l.borrower.returnLots(l.now, func(own *lot) int {
+		if own.isUncommitted && !hasCommitted {
+			return own.count
 		}
 		return 0
 	})
+	for index := range l.borrower.lots {
+		own := &l.borrower.lots[index]
+		l.isDirty, own.isUncommitted = l.isDirty || own.isUncommitted, false
+	}
+	l.isDirty = l.isDirty || !hasCommitted
 }
 
 // CanIssue reports whether IssuePermit may be called.
 func (l *Limiter) CanIssue() bool { return l.borrower.canIssue(l.now) }
 
-// IssuePermit returns the permit of a task. Its function may start once the transaction has committed, or inside the transaction.
+// IssuePermit returns the permit of a task.
 func (l *Limiter) IssuePermit() *Permit {
 	permit := l.borrower.issue(l.now, l.rate)
 	if l.stats.IssuedPermits++; permit.grant.link.instance != l.self {

@@ -154,15 +154,19 @@ func (i *instance) advance() {
 	}
 	unsaved, unsent := i.unsaved, i.unsent
 	if i.unsaved, i.unsent = nil, nil; unsaved != nil && f.random.Float64() < f.faultRate {
-		limiter.NoteRollback()
-		i.load.WaitingCount, permits, unsent, wakeAt = i.load.WaitingCount+len(permits), nil, nil, i.getClock()+1
+		limiter.EndTransaction(false)
+		unsent = nil
 	} else if unsaved != nil {
+		limiter.EndTransaction(true)
 		i.stored = unsaved
 	}
-	for _, permit := range permits {
+	for _, permit := range permits { // A short handler runs even if its transaction fails.
 		i.usePermit(permit)
 	}
 	delay := f.drawDelay(f.messageDelay)
+	if limiter.NeedsAdvance() {
+		wakeAt = i.getClock() + delay
+	}
 	for index, sent := range unsent {
 		f.deliver(i.name, sent, delay+time.Duration(index))
 	}
@@ -236,7 +240,7 @@ func TestRateIsReachedAndNotExceeded(t *testing.T) {
 		{"single instance", 1, 1, Rate{100, time.Second}, 5 * time.Millisecond, 90},
 		{"more instances than permits", 16, 1, Rate{5, time.Second}, 5 * time.Millisecond, 4},
 		{"large service", 200, 1, Rate{100, time.Second}, 5 * time.Millisecond, 90},
-		{"high rate", 16, 1, Rate{5000, time.Second}, 5 * time.Millisecond, 4500},
+		{"high rate", 16, 1, Rate{5000, time.Second}, 5 * time.Millisecond, 4400},
 		{"long period", 16, 1, Rate{100, 5 * time.Minute}, time.Second, 90},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -186,5 +186,6 @@ func (l *Limiter) receiveGrant(instance string, grant *wire.PermitGrant) {
 		return
 	}
 	k.lastGrant, k.askedCount, k.lentAt = grant.Number, max(k.askedCount-grant.Count, 0), l.now
-	l.borrower.addLot(grantReference{link: k, linkID: k.id, number: grant.Number, expiresAt: grant.ExpiresAt}, grant.Count, l.now)
+	reference := grantReference{link: k, linkID: k.id, number: grant.Number, expiresAt: grant.ExpiresAt}
+	l.borrower.addLot(reference, grant.Count, l.now, instance == l.self)
 }
