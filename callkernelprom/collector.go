@@ -53,6 +53,10 @@ var (
 	suspendedHooksMetric       = declareMetric("suspended_hooks", "Failing hooks whose payload does not fit the deployed code.", "method")
 	failingCompensationsMetric = declareMetric("failing_compensations", "Calls of compensations that are being retried.", "method")
 
+	rateLimitMetric   = declareMetric("rate_limit_per_second", "The limit of the whole service, divided by its period.", "limit")
+	permitsMetric     = declareMetric("rate_limit_permits_total", "Permits that runs of this instance have taken.", "limit", "source")
+	permitWaitsMetric = declareMetric("rate_limit_waiting_runs", "Runs that wait for a permit or a concurrency slot.", "limit")
+
 	peersMetric           = declareMetric("peers", "Peers that are connected, or unreachable while calls or runs wait for them.", "state")
 	creditCallsMetric     = declareMetric("credit_calls", "Credit that all peers grant to this instance.")
 	creditCallsUsedMetric = declareMetric("credit_used_calls", "Credit in use.")
@@ -119,6 +123,12 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	}
 	for index := range stats.Methods {
 		sink.addMethod(&stats.Methods[index])
+	}
+	for _, limit := range stats.RateLimits {
+		sink.addGauge(rateLimitMetric, float64(limit.Count)/limit.Period.Seconds(), limit.Name)
+		sink.addCounter(permitsMetric, limit.IssuedPermits-limit.BorrowedPermits, limit.Name, "own")
+		sink.addCounter(permitsMetric, limit.BorrowedPermits, limit.Name, "borrowed")
+		sink.addGauge(permitWaitsMetric, float64(limit.WaitingRuns), limit.Name)
 	}
 	sink.addPeers(stats.Peers)
 	sink.addStorage(stats.Storage)

@@ -74,6 +74,8 @@ func printRecord(p *printer, side string, record *adminapi.Record) {
 	printField(p, "re-driven as", record.RedrivenAs)
 	printField(p, "routing key", record.RoutingKey)
 	printField(p, "idempotency key", record.IdempotencyKey)
+	printField(p, "priority", record.Priority)
+	printField(p, "fairness key", record.FairnessKey)
 	for _, name := range slices.Sorted(maps.Keys(record.Labels)) {
 		printField(p, "label", name+"="+record.Labels[name])
 	}

@@ -52,6 +52,10 @@ func (s *session) printStatus(ctx context.Context, onlyProblems bool) error {
 			p.printLine("Node %s of %s: %s", cmp.Or(node.Node, "list"), node.Service, describeNodeProblem(node))
 		}
 		printPauses(p, status.Pauses, s.selected)
+		for _, limit := range status.RateLimits {
+			p.printLine("Rate limit %s of %s: %d per %s on %d instances, where %d runs wait",
+				limit.Name, limit.Service, limit.Count, limit.Period, limit.InstanceCount, limit.WaitingRuns)
+		}
 		printFormatGates(p, status.Nodes)
 		p.printLine("%d healthy, %d with problems, %d without an answer", len(s.selected)-len(unhealthy), len(unhealthy)-len(failures), len(failures))
 	}), s.checkFailures(failures))

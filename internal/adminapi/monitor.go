@@ -14,11 +14,12 @@ var errNoResponse = base.Errorf(CodeUnreachable, "no response yet")
 
 // Status is the state of a deployment.
 type Status struct {
-	Instances []InstanceStatus `json:"instances"`
-	Nodes     []NodeStatus     `json:"nodes"`
-	Schedules []Schedule       `json:"schedules"`
-	Pauses    PauseList        `json:"pauses,omitzero"`
-	Problem   string           `json:"problem,omitzero"`
+	Instances  []InstanceStatus   `json:"instances"`
+	Nodes      []NodeStatus       `json:"nodes"`
+	Schedules  []Schedule         `json:"schedules"`
+	Pauses     PauseList          `json:"pauses,omitzero"`
+	RateLimits []ServiceRateLimit `json:"rate_limits,omitzero"`
+	Problem    string             `json:"problem,omitzero"`
 }
 
 // ListFailures returns the instances that have given no answer.
@@ -91,6 +92,7 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 	})
 	group.Wait()
 	status.Schedules, status.Pauses = listSchedules(status.Instances), listPauses(status.Instances)
+	status.RateLimits = listRateLimits(status.Instances)
 	groups := GroupReplicas(status.Nodes)
 	for index := range status.Instances {
 		if replicas := groups[status.Instances[index].Instance]; len(replicas) > 0 {

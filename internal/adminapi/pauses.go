@@ -94,8 +94,9 @@ func listPauses(instances []InstanceStatus) (pauses PauseList) {
 // pauseLookupTimeout bounds how long a silent callee delays the diagnosis of a call that has not reached it.
 const pauseLookupTimeout = time.Second
 
-// describeCalleePause returns a clause if the callee of the open call, or the first instance of its service, has paused its method.
-func (t *tracer) describeCalleePause(ctx context.Context, call *Record) string {
+// describeCalleeDelay returns a clause if the callee of the open call, or the first instance of its service, has paused its method or
+// is at its rate limit.
+func (t *tracer) describeCalleeDelay(ctx context.Context, call *Record) string {
 	index := slices.IndexFunc(t.fleet, func(target Target) bool {
 		return target.Name == call.Peer || call.Peer == "" && IsMethodOfService(call.Method, target.Service)
 	})
@@ -105,7 +106,7 @@ func (t *tracer) describeCalleePause(ctx context.Context, call *Record) string {
 	ctx, cancel := context.WithTimeout(ctx, pauseLookupTimeout)
 	defer cancel()
 	stats, _ := t.fleet[index].Inspector.GetStats(ctx) // Without them, the diagnosis is only less specific.
-	return DescribePause(stats.Pauses, call.Method, stats.Instance)
+	return cmp.Or(DescribePause(stats.Pauses, call.Method, stats.Instance), describeCalleeRateLimit(&stats, call.Method))
 }
 
 // IsMethodOfService reports whether method can be "SERVICE.NAME" for service. Both names can contain dots.

@@ -45,8 +45,9 @@ type Summary struct {
 	SuspendedRuns        int `json:"suspended_runs"`
 	FailingCompensations int `json:"failing_compensations"`
 
-	Schedules []base.ScheduleStats `json:"schedules,omitzero"`
-	Pauses    []base.Pause         `json:"pauses,omitzero"`
+	Schedules  []base.ScheduleStats  `json:"schedules,omitzero"`
+	Pauses     []base.Pause          `json:"pauses,omitzero"`
+	RateLimits []base.RateLimitStats `json:"rate_limits,omitzero"`
 
 	// Archive is nil unless the instance has one.
 	Archive *base.ArchiveStats `json:"archive,omitzero"`
@@ -60,7 +61,7 @@ func Summarize(stats base.Stats) Summary {
 	summary := Summary{
 		Instance: stats.Instance, Service: stats.Service, Mode: stats.Mode, Started: stats.Started, OwnedShards: stats.OwnedShards,
 		Draining: stats.Draining, OpenedAt: stats.OpenedAt, DatabaseBytes: stats.Storage.DatabaseBytes, Schedules: stats.Schedules,
-		FormerOwners: stats.FormerOwners, Pauses: stats.Pauses,
+		FormerOwners: stats.FormerOwners, Pauses: stats.Pauses, RateLimits: stats.RateLimits,
 	}
 	for _, method := range stats.Methods {
 		summary.BacklogCalls += method.BacklogCalls
@@ -98,6 +99,7 @@ func Summarize(stats base.Stats) Summary {
 			summary.Problems = append(summary.Problems, problem)
 		}
 	}
+	summary.Problems = append(summary.Problems, listRateLimitProblems(stats.RateLimits)...)
 	return summary
 }
 

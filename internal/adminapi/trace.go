@@ -124,7 +124,7 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 	trace.CallID, trace.Method, trace.State = record.CallID, record.Method, record.State
 	trace.Diagnosis = trace.diagnoseCall()
 	if call := trace.Caller; trace.Callee == nil && call.State == base.StatePending && call.Kind == KindCall && !trace.isCalleeUnknown {
-		if clause := t.describeCalleePause(ctx, call); clause != "" {
+		if clause := t.describeCalleeDelay(ctx, call); clause != "" {
 			trace.Diagnosis += "; " + clause
 		}
 	}

@@ -15,6 +15,8 @@ type RateLimitStats struct {
 	// IssuedPermits counts the permits that runs have taken since the kernel's start, and BorrowedPermits those of other instances among them.
 	IssuedPermits   uint64 `json:"issued_permits"`
 	BorrowedPermits uint64 `json:"borrowed_permits"`
+	// CanBorrow is false before database format 8.
+	CanBorrow bool `json:"can_borrow"`
 	// UnconfirmedInstances have yet to confirm the service's list of instances. Share does not grow until they have.
 	UnconfirmedInstances []string `json:"unconfirmed_instances,omitempty"`
 }

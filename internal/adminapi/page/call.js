@@ -84,6 +84,8 @@ function createRecordDetails(record) {
     Labels: record.labels && createLabelLinks(record.labels),
     "Routing key": createText(record.routing_key),
     "Idempotency key": createText(record.idempotency_key),
+    Priority: record.priority,
+    "Fairness key": createText(record.fairness_key),
     Created: `${formatTime(record.created_at)} (${formatAge(record.created_at)} ago)`,
     Finished: formatTime(record.finished_at),
     Deadline: formatTime(record.deadline),

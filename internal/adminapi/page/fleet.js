@@ -1,7 +1,7 @@
 // The view of all services, or of one.
 import { createElement } from "./dom.js";
 import { createBadge, createCard, createInstanceLink, createNote, createServiceLink, createTable, createText } from "./elements.js";
-import { formatRelativeTime, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatRelativeTime, formatTime } from "./format.js";
 import { createPauseButton, createPausesCard } from "./pauses.js";
 import { RateHistory } from "./plots.js";
 import {
@@ -28,6 +28,7 @@ function renderStatus(status, service, rates, reload) {
       service && createElement("span", { class: "actions" }, createPauseButton(service, undefined, reload))),
     createProblemsCard(status),
     createPausesCard(status.pauses, reload),
+    createRateLimitsCard(status.rate_limits),
     createCounters(instances, { service }, status.absent_count),
     rates.createPlots(),
     members ? createNodesCard(nodes) : createServicesCard(status),
@@ -124,3 +125,12 @@ function createFailoversCard(nodes) {
     When: (failover) => createText(`${formatTime(failover.time)} (${formatRelativeTime(failover.time)})`),
   }));
 }
+
+const createRateLimitsCard = (limits) => limits?.length > 0 && createCard("Rate limits",
+  createTable(limits, (limit) => `${limit.service} ${limit.name} ${limit.count} ${limit.period}`, {
+    Service: (limit) => createServiceLink(limit.service),
+    Name: (limit) => limit.name,
+    Limit: (limit) => `${formatCount(limit.count)} per ${formatDuration(limit.period / 1e6)}`,
+    Instances: (limit) => limit.instance_count,
+    "Waiting runs": (limit) => limit.waiting_runs,
+  }));

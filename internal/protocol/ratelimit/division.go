@@ -45,7 +45,8 @@ func computeShare(count int, position record.SharePosition) int {
 
 // confirmation collects the reports on one list of instances.
 type confirmation struct {
-	nonce uint64
+	nonce     uint64
+	startedAt time.Duration
 	// queriedAt has an entry for each instance that has not answered. It is 0 before the first query.
 	queriedAt  map[string]time.Duration
 	hasChanged bool
@@ -96,7 +97,9 @@ func (l *Limiter) advanceConfirmation() (wakeAt time.Duration) {
 	case !l.owner.hasDemand():
 		return 0
 	case l.confirmation == nil:
-		l.confirmation = &confirmation{nonce: l.random.Uint64(), queriedAt: map[string]time.Duration{}, hasChanged: l.division.HasChanged}
+		l.confirmation = &confirmation{
+			nonce: l.random.Uint64(), startedAt: l.now, queriedAt: map[string]time.Duration{}, hasChanged: l.division.HasChanged,
+		}
 		for _, name := range l.members.Names {
 			l.confirmation.queriedAt[name] = 0
 		}
@@ -146,9 +149,9 @@ func (l *Limiter) receiveShareReport(instance string, report *wire.ShareReport) 
 	}
 }
 
-// listUnconfirmedInstances returns those whose answer the share waits for.
+// listUnconfirmedInstances returns those whose answer the share waits for, once that has taken longer than a repeated query.
 func (l *Limiter) listUnconfirmedInstances() []string {
-	if l.confirmation == nil {
+	if l.confirmation == nil || l.now-l.confirmation.startedAt < 2*queryInterval {
 		return nil
 	}
 	return slices.Sorted(maps.Keys(l.confirmation.queriedAt))

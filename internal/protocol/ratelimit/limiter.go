@@ -264,6 +264,6 @@ func (l *Limiter) IssuePermit() *Permit {
 func (l *Limiter) GetStats() base.RateLimitStats {
 	stats := l.stats
 	stats.Name, stats.Count, stats.Period, stats.Share = l.name, l.rate.Count, l.rate.Period, l.owner.share
-	stats.UnconfirmedInstances = l.listUnconfirmedInstances()
+	stats.CanBorrow, stats.UnconfirmedInstances = l.members.CanExchange, l.listUnconfirmedInstances()
 	return stats
 }
