@@ -17,6 +17,9 @@ import (
 //	Deadline time.Time         // by the caller's clock, or zero
 //	Metadata map[string]string // a copy of the entries from WithMetadata
 //
+//	Priority    int    // from WithPriority, or inherited from the parent
+//	FairnessKey string // from WithFairnessKey, or inherited from the parent
+//
 // For a query, which only an [Interceptor] sees, Caller is the calling service, and CallID, Attempt and Deadline are zero.
 type CallInfo = base.CallInfo
 

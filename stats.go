@@ -30,6 +30,7 @@ func (k *Kernel) GetRunActivities(ctx context.Context, ids ...CallID) (map[CallI
 //	StepStartedAt time.Time
 //	Signals       []string  // the names of the signals for which it waits
 //	IsPaused      bool      // a pause keeps it from starting or resuming
+//	RateLimit     *RateLimitStats // the limit for whose permit it is queued, or nil
 type RunActivity = base.RunActivity
 
 // ModeWaiting is the mode in [Stats] of an instance that waits for a majority of its replicas.
@@ -55,6 +56,7 @@ const ModeWaiting = base.ModeWaiting
 //	PendingHooks   int               // finished calls and fired timers whose hook has yet to commit
 //	HeldRuns       int               // runs that HoldRuns keeps from starting or resuming, apart from those that wait on disk
 //	Pauses         []Pause
+//	RateLimits     []RateLimitStats
 //	Events         map[string]uint64 // the total of each protocol event, such as "duplicate_refused"
 //	Storage        StorageStats
 //	Methods        []MethodStats
@@ -168,6 +170,7 @@ type StorageStats = base.StorageStats
 //	RunsFinished   FinalCounts
 //	OpenRuns       int
 //	IsPaused       bool      // a pause keeps this instance from starting the handler
+//	RateLimit      string    // the name of the handler's rate limit, or ""
 //	ActiveAttempts int       // hold a concurrency slot
 //	FailingHooks   int       // have failed at least once and have not committed
 //

@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 const (
@@ -35,17 +37,35 @@ func readIdempotencyKey(request *http.Request) (string, error) {
 	return record.HTTPKeyPrefix + key, nil
 }
 
-// readDurations returns the value of each of names in the URL, or 0. Any other parameter is an error.
-func readDurations(request *http.Request, names ...string) (map[string]time.Duration, error) {
+// readParameters returns the parameters of the URL. Each must be one of names, and occur once.
+func readParameters(request *http.Request, names ...string) (url.Values, error) {
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return nil, base.Errorf(base.CodeInvalidArgument, "the query string is not valid: %w", err)
 	}
+	for name, values := range parameters {
+		if !slices.Contains(names, name) {
+			return nil, base.Errorf(base.CodeInvalidArgument, "unknown parameter %.40q; expected any of %q", name, names)
+		}
+		if len(values) > 1 {
+			return nil, base.Errorf(base.CodeInvalidArgument, "parameter %s occurs %d times", name, len(values))
+		}
+	}
+	return parameters, nil
+}
+
+// readDurations returns the value of each of names in the URL, or 0. Any other parameter is an error.
+func readDurations(request *http.Request, names ...string) (map[string]time.Duration, error) {
+	parameters, err := readParameters(request, names...)
+	if err != nil {
+		return nil, err
+	}
+	return parseDurations(parameters, names...)
+}
+
+func parseDurations(parameters url.Values, names ...string) (map[string]time.Duration, error) {
 	durations := map[string]time.Duration{}
 	for _, name := range names {
-		if len(parameters[name]) > 1 {
-			return nil, base.Errorf(base.CodeInvalidArgument, "parameter %s occurs %d times", name, len(parameters[name]))
-		}
 		if text := parameters.Get(name); parameters.Has(name) {
 			duration, err := time.ParseDuration(text)
 			if err != nil || duration <= 0 {
@@ -53,12 +73,32 @@ func readDurations(request *http.Request, names ...string) (map[string]time.Dura
 			}
 			durations[name] = duration
 		}
-		parameters.Del(name)
-	}
-	for name := range parameters {
-		return nil, base.Errorf(base.CodeInvalidArgument, "unknown parameter %.40q; expected any of %q", name, names)
 	}
 	return durations, nil
+}
+
+// readSubmitParameters returns the call options in the URL of a submission, and its parameter "wait".
+func readSubmitParameters(request *http.Request) (options []callkernel.CallOption, wait time.Duration, _ error) {
+	parameters, err := readParameters(request, "wait", "timeout", "priority", "fairness_key")
+	if err != nil {
+		return nil, 0, err
+	}
+	durations, err := parseDurations(parameters, "wait", "timeout")
+	if timeout := durations["timeout"]; timeout != 0 {
+		options = append(options, callkernel.WithTimeout(timeout))
+	}
+	if text := parameters.Get("priority"); parameters.Has("priority") {
+		priority, parseErr := strconv.Atoi(strings.TrimSpace(text)) // A plus sign is decoded as a space.
+		if parseErr != nil || priority < -wire.MaxPriority || priority > wire.MaxPriority {
+			return nil, 0, base.Errorf(base.CodeInvalidArgument,
+				"parameter priority is %.40q; expected an integer from %d to %d", text, -wire.MaxPriority, wire.MaxPriority)
+		}
+		options = append(options, callkernel.WithPriority(priority))
+	}
+	if key := parameters.Get("fairness_key"); parameters.Has("fairness_key") {
+		options, err = append(options, callkernel.WithFairnessKey(key)), cmp.Or(err, base.ValidateKey("parameter fairness_key", key))
+	}
+	return options, durations["wait"], err
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, value any) error {

@@ -166,7 +166,7 @@ func submitRequest[Submitted any](
 	h *handler, writer http.ResponseWriter, request *http.Request, submit submitFunc[Submitted], isForAllInstances bool,
 ) (submitted Submitted, wait time.Duration, _ error) {
 	ctx := request.Context()
-	durations, durationErr := readDurations(request, "wait", "timeout")
+	parameterOptions, wait, parameterErr := readSubmitParameters(request)
 	key, keyErr := readIdempotencyKey(request)
 	options := []callkernel.CallOption{callkernel.WithLabel(record.ClientLabel, getClient(ctx))}
 	lookUpKey := h.newCallKeyLookup(request.PathValue("method"), key, options, isForAllInstances)
@@ -174,7 +174,7 @@ func submitRequest[Submitted any](
 		refusal := base.Errorf(base.CodeUnknownMethod, "method %.300q is not exposed", request.PathValue("method"))
 		return submitted, 0, confirmRefusal(ctx, refusal, nil, lookUpKey)
 	}
-	if err := cmp.Or(durationErr, keyErr); err != nil {
+	if err := cmp.Or(parameterErr, keyErr); err != nil {
 		return submitted, 0, err
 	}
 	body, err := h.bodies.readBody(writer, request)
@@ -182,13 +182,10 @@ func submitRequest[Submitted any](
 		return submitted, 0, err
 	}
 	defer body.release() // A wait for the call does not need it.
-	if timeout := durations["timeout"]; timeout != 0 {
-		options = append(options, callkernel.WithTimeout(timeout))
-	}
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	submitted, err = submit(ctx, h.node, key, body, options)
-	return submitted, durations["wait"], confirmRefusal(ctx, err, body, lookUpKey)
+	submitted, err = submit(ctx, h.node, key, body, append(options, parameterOptions...))
+	return submitted, wait, confirmRefusal(ctx, err, body, lookUpKey)
 }
 
 func (h *handler) serveGet(writer http.ResponseWriter, request *http.Request) error {

@@ -84,6 +84,10 @@ type deployment struct {
 }
 
 func startDeployment(tb testing.TB, nodeCount int) *deployment {
+	return startDeploymentWith(tb, nodeCount, setUpBooking)
+}
+
+func startDeploymentWith(tb testing.TB, nodeCount int, setUp func(context.Context, *callkernel.Kernel) error) *deployment {
 	d := &deployment{tb: tb, token: token}
 	var entries []callkernel.Instance
 	for index := range nodeCount {
@@ -94,7 +98,7 @@ func startDeployment(tb testing.TB, nodeCount int) *deployment {
 	for _, entry := range entries {
 		node, err := callkernel.OpenNode(tb.Context(), callkernel.NodeConfig{
 			Name: entry.Name, DataDirectory: tb.TempDir(), Directory: directory, Insecure: true, Development: true,
-			Setup: setUpBooking, MaxPayloadBytes: maxPayloadBytes,
+			Setup: setUp, MaxPayloadBytes: maxPayloadBytes,
 			Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(tb, err)

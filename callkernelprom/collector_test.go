@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
@@ -26,7 +27,8 @@ func startCluster(t *testing.T, names ...string) *kerneltest.Cluster {
 	cluster := kerneltest.NewCluster(t, names...)
 	for _, node := range cluster.Nodes[1:] {
 		node.Register = func(k *callkernel.Kernel) {
-			chargeMethod.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, amount int) (int, error) { return amount, nil })
+			chargeMethod.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, amount int) (int, error) { return amount, nil },
+				callkernel.WithRateLimit(600, time.Minute))
 		}
 	}
 	require.NoError(t, cluster.Directory.ReplaceWithServices(nil, cluster.Directory.ListInstances()...)) // Three nodes replicate.
@@ -52,6 +54,8 @@ func TestMetricsFollowCalls(t *testing.T) {
 	cluster := startCluster(t, "web-1", "payments-1")
 	caller, callee := cluster.Nodes[0], cluster.Nodes[1]
 	assert.Contains(t, scrapeMetrics(callee), `callkernel_runs_finished_total{method="payments.charge",state="done"} 1`+"\n")
+	assert.Contains(t, scrapeMetrics(callee), `callkernel_rate_limit_permits_total{limit="payments.charge",source="own"} 1`+"\n")
+	assert.Contains(t, scrapeMetrics(callee), `callkernel_rate_limit_per_second{limit="payments.charge"} 10`+"\n")
 	callee.Stop()
 	assert.Contains(t, scrapeMetrics(callee), "\ncallkernel_up 0\n")
 	kerneltest.WaitUntil(t, "the caller is disconnected", func() bool { return !caller.GetStats().Peers[0].Connected })

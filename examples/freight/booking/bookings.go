@@ -44,6 +44,9 @@ type Request struct {
 	Pallets int64  `json:"pallets"`
 	Card    string `json:"card"`
 	Dock    string `json:"dock"`
+	// Customer, if set, keeps the booking from waiting behind another customer's. IsExpress puts it before all others.
+	Customer  string `json:"customer,omitzero"`
+	IsExpress bool   `json:"express,omitzero"`
 	// NeedsCustoms makes the booking wait for a Decision.
 	NeedsCustoms bool `json:"customs,omitzero"`
 	// ApprovalSeconds is how long the simulated dock takes to answer.
@@ -60,6 +63,9 @@ func (r Request) validate() error {
 		if err := validateName(field[0], field[1]); err != nil {
 			return err
 		}
+	}
+	if err := validateName("customer", r.Customer); err != nil && r.Customer != "" {
+		return err
 	}
 	if r.Pallets < 1 || r.Pallets > trucks.Capacity {
 		return fmt.Errorf("%w: pallets is %d; it must be 1 to %d", ErrInvalid, r.Pallets, trucks.Capacity)
@@ -127,12 +133,24 @@ func createBooking(ctx context.Context, tx *callkernel.Tx, request Request) (Boo
 	if !errors.Is(err, ErrNotFound) {
 		return existing, err
 	}
-	callID, err := book.Call(ctx, tx, request, callkernel.WithTimeout(timeout), callkernel.WithLabel("booking", request.ID))
+	callID, err := book.Call(ctx, tx, request, request.listCallOptions()...)
 	if err != nil {
 		return Booking{}, err
 	}
 	booking := Booking{Status: Status{State: StateOpen}, Request: request, CallID: callID}
 	return booking, saveBooking(ctx, tx, booking)
+}
+
+// listCallOptions returns the options of the workflow. Its children, such as the charge, inherit the priority and the fairness key.
+func (r Request) listCallOptions() []callkernel.CallOption {
+	options := []callkernel.CallOption{callkernel.WithTimeout(timeout), callkernel.WithLabel("booking", r.ID)}
+	if r.Customer != "" {
+		options = append(options, callkernel.WithFairnessKey(r.Customer))
+	}
+	if r.IsExpress {
+		options = append(options, callkernel.WithPriority(1))
+	}
+	return options
 }
 
 // getBooking returns a booking with its current stage.

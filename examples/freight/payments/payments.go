@@ -32,6 +32,9 @@ var (
 // ErrDeclined is the error of a Charge that the provider refused.
 var ErrDeclined = callkernel.NewError("card_declined", "the provider declined the card")
 
+// ProviderRequestsPerSecond is what the provider allows for charges and refunds together, from all instances.
+const ProviderRequestsPerSecond = 200
+
 type service struct{ provider provider.API }
 
 // Register registers the service's handlers.
@@ -39,6 +42,7 @@ func Register(k *callkernel.Kernel, api provider.API) {
 	s := service{api}
 	options := []callkernel.HandlerOption{
 		callkernel.WithAllowedCallers("booking"), callkernel.WithAttemptTimeout(10 * time.Second), callkernel.WithConcurrencyLimit(64),
+		callkernel.WithSharedRateLimit("provider", ProviderRequestsPerSecond, time.Second),
 	}
 	Charge.Handle(k, s.chargeDeposit, options...)
 	Charge.OnAbort(k, s.abortCharge)

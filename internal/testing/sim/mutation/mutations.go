@@ -11,7 +11,7 @@ import (
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
 	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations, earlyResultMutations, archiveMutations,
-	controlMutations,
+	controlMutations, rateLimitMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -39,6 +39,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(controlMutations, m) {
 		return "control"
+	}
+	if slices.Contains(rateLimitMutations, m) {
+		return "rate-limits"
 	}
 	if slices.Contains(holdMutations, m) {
 		return "holds"
