@@ -61,7 +61,7 @@ func TestInvalidRateLimitsAreRefused(t *testing.T) {
 		"has the count 0":           {callkernel.WithRateLimit(0, time.Second)},
 		"has the period 100ns":      {callkernel.WithRateLimit(1, 100)},
 		"shared rate limit":         {callkernel.WithSharedRateLimit("", 1, time.Second)},
-		"pass both the same values": {callkernel.WithSharedRateLimit("provider", 1, time.Second), callkernel.WithSharedRateLimit("provider", 2, time.Second)},
+		"pass both the same values": {callkernel.WithSharedRateLimit("bank", 1, time.Second), callkernel.WithSharedRateLimit("bank", 2, time.Second)},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			ctx, nodes := newCluster(t, "payments-1")

@@ -1,0 +1,53 @@
+# A rate limit for a whole service
+
+A provider that allows 100 requests a second got 5,449. A limiter per instance gave a hot customer 25 a second. The target was at most 100 in any sliding second on 16 instances,
+also across faults, and at least 90 while one instance has all the work, without a coordinator or synchronized clocks.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Tokens from the owner of shard 0 | Not built. It is a coordinator: its failover stops every instance |
+| Leases of a rate | Not built. A sliding window needs a gap of one period whenever a part changes hands, and a limit of 5 on 16 instances has no whole parts |
+| Single-use permits that count as used at their expiry, without reports | Not built. A validity of 1 s halves the rate of a limit per second |
+| A successor waits one period, and nothing is stored | Not built. Each deploy would cost a daily limit a whole day |
+| **Single-use permits with reports, owned in shares and stored as remaining durations** | Built. The owner alone decides, so there is no recall, and the borrower needs no stored state |
+
+The instance is a borrower of its own share too, so there is one path. Each owner serves the highest priority, then the instances whose home it is, then the others in turn.
+Turns alone would give each of 16 saturated instances its permits in one burst every 2.6 s, when the owners run in step.
+
+## What is counted
+
+Counting only first attempts misses retries, and a thousand sleeping runs that wake at once. Counting only `Do` misses handlers without steps. So every start and continuation takes a permit, which
+the first `Do` takes over. The cost is that a workflow with the limit spends a permit on each wait for a child.
+
+The provider sees arrivals, not starts. Holding a permit until its function returns is exact, but a provider that takes 200 ms would get 83 a second. A fixed margin is inexact just
+when a host is loaded. The borrower therefore earns 3% of a period with each permit, and holds permits until their return while that reserve lasts.
+
+## Tuning
+
+In the model of `ratelimit/limiter_test.go`: requests in a sliding second, and the total of 10 s, for one busy instance of 16.
+
+| Borrower's slack, owner's slack, margin | Provider of 5 ms | Provider of 3 s |
+|---|---|---|
+| 4%, 3%, 4% | 92 to 100, 966 | 88 to 100, 912 |
+| **5%, 4%, 3%** | 94 to 100, 956 | 90 to 100, 929 |
+| 5%, 5%, 3% | 94 to 99, 956 | 83 to 100, 919 |
+
+A request costs 1.8 messages with one busy instance, and 4.8 when all 16 are saturated. The owner commits once per grant.
+
+## What failed
+
+- **Own permits were usable in the transaction that granted them.** A short handler ran, the commit failed on a full disk, and the next leader granted the permit again: 2 of the first 100 seeds
+  of `rate-limits`. They now wait for the commit, which costs a limited call one more.
+- **Charges were rounded up again at each load, and stored only every sixteenth of a period.** With a restart each minute, a limit of 100 an hour gave 100 requests in 10 hours. They are now loaded
+  exactly, and stored at least every 10 s.
+
+## Instances that change
+
+With the lists [a, b] and [a, b, c], shares of 50, 50 and 33 would coexist. Shares by shard need no messages, but a listed service need not have shards. So a share falls at once, and rises only after all instances
+have confirmed the list. The cost is that a listed service's first limit needs all of its instances once.
+
+## Cost
+
+About 1,100 lines of product code. A method without a limit pays one length check per job.
