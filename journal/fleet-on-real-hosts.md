@@ -8,3 +8,22 @@ On 100 one-core hosts, a call cost 1.9 ms, half of it for packets and wake-ups, 
 but it has neither the tunnel, nor stolen time, nor hosts whose speeds differ by a factor of two. Do longer intervals between the commits of a saturated host give those hosts headroom,
 and do the new rules for moves stop the moves that fed on each other? The smallest cluster that answers this is the scenario's own, 100 one-core hosts: one run without faults for the old
 and the new code, and one with faults.
+
+## First result
+
+One run each, in the order of the columns, all with 0 violations and 0 unfinished calls. The stolen time drifted between the runs, so part of each difference is the hosts'.
+
+| | a132ba20 | 63cdc8ef, the old code | a132ba20 with a longer interval | a132ba20 with faults |
+|---|---|---|---|---|
+| p50; p99; p99.9 of all calls, ms | 186; 631; 2,130 | 287; 1,507; 9,830 | 186; 532; 901 | 236; 4,850; 46,662 |
+| CPU µs; syncs; packets per call | 1,839; 0.95; 7.3 | 1,919; 0.73; 7.4 | 1,774; 0.85; 7.1 | 1,414; 0.71; 5.8 |
+| Idle; stolen | 14%; 11% | 7%; 14% | 20%; 7% | 12%; 12% |
+| Moves; failovers | 9 | 13 | 9 | 134; 69 |
+
+With faults, 1.50% of a sample of 118,522 calls took over 2 s, and the target allows 1%. The outage of `customs` accounts for 0.49%, which nothing can shorten. Another 0.45% came in the 40 s after it,
+and 0.42% from the partition of 10 s, half of them after its end. The first node of `customs` that returned led three instances, was then too slow, and handed them on, so each paid for its handshakes two or three times.
+
+## Second question
+
+A lost zone makes 200 takeovers at once, on hosts that also take half as much load again. One machine has the cores for a tenth of that fleet, with a tenth of the peers per instance, and the handshakes with those
+peers were most of the 10.8 s. Do standby links and the takeover's priority bring it to 3 s? That needs the target's own 100 two-core hosts, for one run of 130 s in which a zone is partitioned for 30 s.
