@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (q *registeredQuery) buildResponse(ctx context.Context, scheduler base.Sche
 	if err != nil {
 		return nil, err
 	}
-	if err := q.encoders.acquireSlot(ctx, scheduler); err != nil {
+	if err := q.encoders.acquireSlot(ctx, scheduler, defaultQueryTimeout); err != nil {
 		return nil, err
 	}
 	defer q.encoders.releaseSlot()
@@ -234,9 +235,10 @@ func (f *Forwarder) runQuery(
 	} else if activeCount <= maxGrownStackCount {
 		growStack(0)
 	}
-	if timeout := query.policy.AttemptTimeout; timeout > 0 {
+	timeout := base.PickEarliest(cmp.Or(message.call.GetTimeout(), defaultQueryTimeout), query.policy.AttemptTimeout)
+	if query.policy.AttemptTimeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = base.WithTimeout(ctx, f.scheduler, timeout)
+		ctx, cancel = base.WithTimeout(ctx, f.scheduler, query.policy.AttemptTimeout)
 		defer cancel()
 	}
 	if err := kernel.WaitUntilActive(ctx); err != nil {
@@ -246,16 +248,17 @@ func (f *Forwarder) runQuery(
 	var handlerErr error
 	admission := query.admissions[database.GetQueryDepth(ctx)]
 	executionCtx, endExecution := engine.InterceptExecution(ctx, f.options.Interceptor, info, f.options.Logger.Warn)
-	err = f.runAdmittedView(executionCtx, kernel, admission, func(ctx context.Context, tx *engine.Tx) error {
+	err = f.runAdmittedView(executionCtx, kernel, admission, timeout, func(ctx context.Context, tx *engine.Tx) error {
 		if key := message.call.RoutingKey; key != "" { // A query without one has named its instance.
 			if err := f.checkShardIsOwned(tx, message.instance, directory.GetShard(key)); err != nil {
 				return err
 			}
 		}
 		hasRun = true
+		startTime := f.getTime()
 		encoded, handlerErr = query.buildResponse(ctx, f.scheduler, tx, message.call.Payload)
 		if handlerErr == nil || ctx.Err() == nil {
-			admission.recordResponse(len(encoded))
+			admission.recordResponse(len(encoded), f.getTime()-startTime)
 		} else {
 			admission.recordInterruption()
 		}
@@ -281,8 +284,8 @@ func (f *Forwarder) runQuery(
 }
 
 // runAdmittedView waits for admission before View, so that a waiting query holds no snapshot.
-func (f *Forwarder) runAdmittedView(ctx context.Context, kernel Kernel, admission *queryAdmission, read engine.TxFunc) error {
-	if err := admission.acquireSlot(ctx, f.scheduler); err != nil {
+func (f *Forwarder) runAdmittedView(ctx context.Context, kernel Kernel, admission *queryAdmission, timeout time.Duration, read engine.TxFunc) error {
+	if err := admission.acquireSlot(ctx, f.scheduler, timeout); err != nil {
 		return err
 	}
 	defer admission.releaseSlot()

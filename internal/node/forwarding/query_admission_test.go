@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -12,14 +13,14 @@ import (
 func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse(t *testing.T) {
 	admission, scheduler := newQueryAdmission(), base.NewSystemScheduler()
 	for range minRunningQueryCount {
-		require.NoError(t, admission.acquireSlot(t.Context(), scheduler))
+		require.NoError(t, admission.acquireSlot(t.Context(), scheduler, time.Hour))
 	}
 	listAdmissionOrder := func() (order []int) {
 		const waiterCount = 3
 		admitted := make(chan int, waiterCount)
 		for index := range waiterCount {
 			go func() {
-				if admission.acquireSlot(t.Context(), scheduler) == nil {
+				if admission.acquireSlot(t.Context(), scheduler, time.Hour) == nil {
 					admitted <- index
 				}
 			}()
@@ -38,6 +39,34 @@ func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse(t *testing.
 	admission.recordInterruption()
 	require.Equal(t, []int{2, 1, 0}, listAdmissionOrder())
 	admission.recordInterruption()
-	admission.recordResponse(maxResponseEstimateBytes)
+	admission.recordResponse(maxResponseEstimateBytes, 0)
 	require.Equal(t, []int{0, 1, 2}, listAdmissionOrder())
+}
+
+// fillAdmission admits queries until one has to wait, and returns their number.
+func fillAdmission(admission *queryAdmission) (count int) {
+	endedCtx, cancel := context.WithCancel(context.Background())
+	cancel()
+	for count < 100 && admission.acquireSlot(endedCtx, base.NewSystemScheduler(), time.Hour) == nil {
+		count++
+	}
+	return count
+}
+
+func TestBurstAfterSmallResponsesGrowsOnlyWithItsOwnResponses(t *testing.T) {
+	admission := newQueryAdmission()
+	respond := func(byteCount int) {
+		admission.recordResponse(byteCount, time.Hour)
+		admission.releaseSlot()
+	}
+	for range 100 {
+		require.NoError(t, admission.acquireSlot(t.Context(), base.NewSystemScheduler(), time.Hour))
+		respond(1)
+	}
+	require.Equal(t, minRunningQueryCount, fillAdmission(admission))
+	respond(1)
+	require.Equal(t, 2, fillAdmission(admission))
+	require.NoError(t, admission.acquireSlot(t.Context(), base.NewSystemScheduler(), time.Millisecond), "a quarter of its timeout has passed")
+	respond(maxResponseEstimateBytes)
+	require.Zero(t, fillAdmission(admission))
 }
