@@ -65,3 +65,12 @@ A queue buys nothing on a saturated disk. On saturated cores it buys larger batc
 - A single service of 1,000 nodes with replicas did not start within 60 s on 32 cores, so `backlog-1000-callers` has 20 services.
 - The baseline is per method, so distant callers among near ones still look like a queue.
 - The callee paces only while it gets fresh calls itself. Calls to other services have just the binding budget.
+
+## A late drain on saturated hosts
+
+On 100 one-core hosts, a turnaround took about 240 ms, most of it the holds of two commit pacers. The pacer took that for its own queue, and stayed at half a turn: two callers a second.
+At full urgency its floor is now what gives each caller a turn in 8 s, between half a turn and two. Without that bound, 1,000 callers would end all pacing.
+In the model, 24 of 100 callers had no turn after 20 s before, and none after. It has not been measured on real hosts.
+
+It explains little of that run's tail. Of 176 sampled new calls to the returning service that took over 2 s, 148 were among the first of their caller and callee. An instance ended its first run
+10 to 26 s after the outage, although it had a leader after 4 to 10 s, and most drained their backlog within 6 s after that.

@@ -153,3 +153,22 @@ func TestShortBacklogsOfManyCallersAreNotPaced(t *testing.T) {
 		require.Zero(t, caller.backlogCalls, "caller %d", index)
 	}
 }
+
+// An occasional short turnaround keeps the long ones from becoming the baseline.
+func TestLateDrainServesCallersDespiteDelaysThatItDoesNotCause(t *testing.T) {
+	const callsPerCaller = 2 * minDemandCalls
+	m := newDrainModel(t, 100, callsPerCaller)
+	for range 20 {
+		m.delay = 2 * tick
+		m.run(10*tick, 1)
+		m.delay = 120 * tick
+		m.run(time.Second, 1)
+	}
+	waitingCount := 0
+	for _, caller := range m.callers {
+		if caller.backlogCalls >= callsPerCaller {
+			waitingCount++
+		}
+	}
+	require.Zero(t, waitingCount)
+}
