@@ -57,6 +57,29 @@ which was not tested.
 
 The restore is encrypted, and replays 100,000 updates of random rows after the base. Each costs about 20 µs, because its page is read, verified and
 written again. On three shared cores, 2 GB had a ratio of 0.80 with 20,000 updates, and 1.27 from the log alone. The first version had 0.21 to 0.30 with
-100,000; it synced only at the end and read no segment ahead. The next step would be to apply the log to each part before that is written.
+100,000; it synced only at the end and read no segment ahead.
 
 A service of 64 small instances on three nodes, in one process, took 0.5 s for `--to`, 0.3 s for `--merge` and 7.1 s for `--in-place`.
+
+## Making it cheaper
+
+**Calls.** Instances start together, so all uploaded in the same few milliseconds of each second. Each now draws its phase. At 1,008 calls/s per core on three shared cores, the p99 was
+45 and 27 ms without the archive, 55 and 344 ms with the former one, and 36 and 22 ms with phases. Then three alternating pairs of `capacity` ran on four cores of an otherwise idle virtual machine:
+
+| Pair | Calls/s per core without, and with | CPU per call at 3,024 calls/s per core | p99 at that rate | Time that its CPUs waited for the host's |
+|---|---|---|---|---|
+| 1 | 2,032; 1,207 | 310; 310 µs | 68; 72 ms | 0; 2 s |
+| 2 | 711; 861 | 305; 302 µs | 174; 250 ms | 45; 28 s |
+| 3 | 1,022; 1,070 | 311; 312 µs | 139; 193 ms | 13; 2 s |
+
+The medians are 1,022 and 1,070, but the runs without the archive differ by a factor of 2.9, so **they neither show nor refute a cost of 10%**. The CPU time per call is the same within 1%.
+The p99 at that rate was higher with the archive in each pair. In the quietest pair, 5 ms more of it cost 41% of the capacity, because the p99 rises slowly with the rate near 50 ms. The lag was at most 1.18 s.
+
+**Restores.** The first 8 MiB of commits are now applied to the parts in memory, which saves two reads and a second synced write of each of their pages. Later commits cost what they did.
+On three shared cores, 3 GB with 30,000 updates took 12.0, 7.5 and 4.2 s before, and 8.4, 3.2 and 3.2 s after; with 100 updates, 8.9, 2.7 and 2.9 s. On the idle machine, 10 GB with 100,000 updates
+took 8.8, 7.0 and 6.8 s against 45.8, 8.6 and 7.1 s for the copy: **a ratio of 1.24, in 163 MiB**. The former code was not run again there.
+
+## Removed instances
+
+No node ships a removed instance, so the service's first instance prunes it. The age of its last object says nothing about the time of its removal, since it may have been down before.
+An empty object therefore records when it was first missed. The objects of another id are never deleted, because that can be a staging deployment which shares the bucket.
