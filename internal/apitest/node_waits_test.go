@@ -125,6 +125,22 @@ func TestHandlerHoldsLockAcrossWaitThroughNode(t *testing.T) {
 	}
 }
 
+// The wait does not show that its call needs the method.
+func TestOnlySlotIsReleasedForAwaitedCallAfterTimeout(t *testing.T) {
+	ctx, node := startWaitingNode(t, func(ctx context.Context, node *callkernel.Node, request int) error {
+		if request == 0 {
+			return nil
+		}
+		id, err := charge.Submit(ctx, node, fmt.Sprint("inner-", request), request-1, findRoutingKey(0))
+		for _, watchErr := range node.WatchStatus(ctx, id) {
+			err = cmp.Or(err, watchErr)
+		}
+		return err
+	}, callkernel.WithConcurrencyLimit(1))
+	_, err := charge.SubmitAndWait(ctx, node, "outer", 40, findRoutingKey(0)) // A timeout for each would exceed that of ctx.
+	require.NoError(t, err)
+}
+
 func TestWaitsThroughNodeLeaveSlotsForAwaitedCalls(t *testing.T) {
 	const callCount = 40
 	ctx, node := startWaitingNode(t, func(ctx context.Context, node *callkernel.Node, request int) (err error) {

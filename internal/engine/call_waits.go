@@ -42,7 +42,7 @@ func WaitInAttempt(
 	// The handler can abandon a wait that has a deadline or a cancel function, or that another goroutine performs.
 	isOptional := ctx.Done() != run.ctx.Done() && (hasAttemptContext || ctx.Done() != nil) || !attemptMark.isOnStack()
 	wait := &protocol.CallWait{Attempt: run.attempt, Call: id, IsOptional: isOptional, MayKeepSlot: policy == MayKeepSlot, Resume: hasSlot.Notify}
-	wait.IgnoresSlot = !hasAttemptContext
+	wait.IgnoresSlot, wait.Method = !hasAttemptContext, condition.Method
 	if condition.Kind == record.WaitForRevision {
 		wait.MinRevision, wait.IsOptional = condition.MinRevision, isOptional || condition.MinRevision == 0
 	}

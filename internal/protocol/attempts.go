@@ -65,6 +65,8 @@ type Attempt struct {
 	slotWaitCount, releasingWaitCount int
 	// keepsSlot says that the attempt holds a slot although it has waits.
 	keepsSlot bool
+	// onlySlotTimer is armed while that is its method's only one.
+	onlySlotTimer timer
 
 	// These say what the host has been told.
 	started, parked, ended bool
@@ -94,7 +96,7 @@ func (m *Machine) setSlot(a *Attempt, holdsSlot bool) {
 		m.scheduler.AcquireSlot(tasks)
 	case !holdsSlot && holders[a]:
 		delete(holders, a)
-		a.setKeepsSlot(false)
+		m.setKeepsSlot(a, false)
 		m.scheduler.ReleaseSlot(tasks)
 	}
 }

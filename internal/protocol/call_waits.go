@@ -16,6 +16,8 @@ type CallWait struct {
 	Call    base.CallID
 	// Owner is the instance that made Call, or "" if that is this one.
 	Owner string
+	// Method is that of Call, if the wait knows it.
+	Method base.MethodName
 	// MinRevision, unless 0, is the revision with which the wait ends, although Call may still be open.
 	MinRevision uint64
 	// IsOptional says that the run can finish before the call, so that a cycle through the wait is a deadlock
@@ -39,6 +41,9 @@ func (m *Machine) BeginWait(wait *CallWait) {
 	wait.Attempt.waits = append(wait.Attempt.waits, wait)
 	wait.countInAttempt(1)
 	wait.startedAt = m.now.Monotonic
+	if target := wait.Attempt.run.task.method; wait.Method == target.name {
+		target.releasesOnlySlot = true
+	}
 	m.scheduleOrderingTrace(wait.Attempt.run.ID, wait.Call.Counter)
 	m.touch(wait.Attempt.run)
 }
@@ -79,7 +84,7 @@ func (a *Attempt) resumeWait() {
 
 // reconcileWaits takes the slot from an attempt that waits, and resumes its last wait once it has one again.
 func (m *Machine) reconcileWaits(a *Attempt) {
-	a.setKeepsSlot(m.canKeepSlot(a))
+	m.setKeepsSlot(a, m.canKeepSlot(a))
 	switch r := a.run; {
 	case a != r.current || r.parked || a.keepsSlot:
 	case a.slotWaitCount > 0:
@@ -91,24 +96,6 @@ func (m *Machine) reconcileWaits(a *Attempt) {
 		return // The task is queued for a slot.
 	}
 	a.resumeWait()
-}
-
-// canKeepSlot reports whether a waits without releasing its slot. It can then continue although attempts that block on its lock have
-// taken all others. At most half of the slots are kept, since the awaited calls may need one, also in the backlog lane.
-func (m *Machine) canKeepSlot(a *Attempt) bool {
-	target := a.run.task.method
-	return a.slotWaitCount > 0 && a.releasingWaitCount == 0 && m.scheduler.slotHolders[a] &&
-		(a.keepsSlot || target.keptSlotCount < target.tasks.SlotLimit/2)
-}
-
-func (a *Attempt) setKeepsSlot(keepsSlot bool) {
-	switch {
-	case keepsSlot && !a.keepsSlot:
-		a.run.task.method.keptSlotCount++
-	case !keepsSlot && a.keepsSlot:
-		a.run.task.method.keptSlotCount--
-	}
-	a.keepsSlot = keepsSlot
 }
 
 // loadOpenCall returns nil unless id, which may belong to no call, is an open call of this instance.
