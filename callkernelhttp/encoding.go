@@ -106,10 +106,14 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) error {
 	if err != nil {
 		return base.Errorf(base.CodeHandlerFailed, "the response is not JSON: %w", err)
 	}
+	writeEncodedJSON(writer, statusCode, encoded)
+	return nil
+}
+
+func writeEncodedJSON(writer http.ResponseWriter, statusCode int, encoded []byte) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
 	_ = writeLine(writer, encoded) // The client has gone, and can repeat the request.
-	return nil
 }
 
 func writeLine(writer http.ResponseWriter, encoded []byte) error {

@@ -342,7 +342,8 @@ func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return base.Errorf(base.CodeHandlerFailed, "JSON cannot represent the response: %w", err)
 	}
-	return writeJSON(writer, http.StatusOK, json.RawMessage(encoded))
+	writeEncodedJSON(writer, http.StatusOK, encoded)
+	return nil
 }
 
 // convertQueryError does not blame a request that this node has accepted. In a deploy, the owner can have another release.
