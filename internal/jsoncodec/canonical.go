@@ -28,12 +28,9 @@ func isPlainType(p *plan) bool {
 	}
 	switch p.goType.Kind() {
 	case reflect.Struct:
-		for declared := range p.goType.Fields() {
-			if declared.Anonymous || !plainTagPattern.MatchString(declared.Tag.Get("json")) {
-				return false
-			}
-		}
-		return true
+		return hasPlainFields(p.goType)
+	case reflect.Map:
+		return !p.mayMergeKeys()
 	case reflect.Pointer:
 		return p.goType.Name() == "" // A named pointer type hides the unmarshaler of its element.
 	case reflect.Bool, reflect.String, reflect.Slice, reflect.Float32, reflect.Float64,
@@ -43,6 +40,18 @@ func isPlainType(p *plan) bool {
 	default:
 		return false
 	}
+}
+
+// hasPlainFields accepts an embedded field only if it is a struct without a tag and without methods for JSON or text.
+func hasPlainFields(structType reflect.Type) bool {
+	for declared := range structType.Fields() {
+		tag, pointerType := declared.Tag.Get("json"), reflect.PointerTo(declared.Type)
+		if !plainTagPattern.MatchString(tag) || declared.Anonymous && (tag != "" || declared.Type.Kind() != reflect.Struct ||
+			isMarshaler(pointerType) || isUnmarshaler(pointerType) || !hasPlainFields(declared.Type)) {
+			return false
+		}
+	}
+	return true
 }
 
 // decodeCanonical decodes the common case in one pass: a zero target of a plain type, and a document whose members
@@ -106,6 +115,8 @@ func (d *canonicalDecoder) decodeValue(target reflect.Value, p *plan, path pathH
 	switch target.Kind() {
 	case reflect.Struct:
 		return d.decodeStruct(target, p, path, depth)
+	case reflect.Map:
+		return d.decodeMap(target, p, path, depth)
 	case reflect.Pointer:
 		target.Set(reflect.New(p.element.goType))
 		return d.decodeValue(target.Elem(), p.element, path, depth+1)
@@ -140,7 +151,7 @@ func (d *canonicalDecoder) decodeStruct(target reflect.Value, p *plan, path path
 			return false
 		}
 		isDecoded[index] = true
-		if f := &p.fields[index]; !d.decodeValue(target.Field(f.index[0]), f.plan, path.extend(f.nameHash), depth+1) {
+		if f := &p.fields[index]; !d.decodeValue(target.FieldByIndex(f.index), f.plan, path.extend(f.nameHash), depth+1) {
 			return false
 		}
 	}
@@ -161,6 +172,25 @@ func (d *canonicalDecoder) readMemberName(p *plan, expectedIndex int) int {
 		d.input = start
 	}
 	return -1
+}
+
+func (d *canonicalDecoder) decodeMap(target reflect.Value, p *plan, path pathHash, depth int) bool {
+	if !d.consumePrefix("{") {
+		return false
+	}
+	if target.Set(reflect.MakeMap(p.goType)); d.consumeToken("}") {
+		return true
+	}
+	key, element := reflect.New(p.key.goType).Elem(), reflect.New(p.element.goType).Elem()
+	for entryCount, hasMember := 1, true; hasMember; entryCount, hasMember = entryCount+1, d.consumeToken(",") {
+		if element.SetZero(); !d.consumeToken("") || !d.decodeString(key) || !d.consumeToken(":") || !d.decodeValue(element, p.element, path, depth+1) {
+			return false
+		}
+		if target.SetMapIndex(key, element); target.Len() != entryCount { // The key is repeated.
+			return false
+		}
+	}
+	return d.consumeToken("}")
 }
 
 func (d *canonicalDecoder) decodeSlice(target reflect.Value, p *plan, path pathHash, depth int) bool {

@@ -15,7 +15,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+type (
+	plainKey    string
+	plainAudit  struct{ Seal []byte }
+	plainHeader struct {
+		plainAudit
+
+		Owner string `json:"owner"`
+	}
+)
+
 type plainOrder struct {
+	plainHeader
+
+	Tags     map[plainKey]string
+	Routes   map[string]map[string]*[]float32
 	ID       uint64 `json:"id"`
 	Small    int8   `json:"i"`
 	Large    int64  `json:",omitempty"`
@@ -40,6 +54,8 @@ func buildPlainOrder() plainOrder {
 		Counts: [][]uint16{{0, 10, math.MaxUint16}, {}, nil}, Limit: new(new(0)), Children: []*plainOrder{nil, {Data: []byte{}}},
 		Due: time.Unix(1_800_000_000, 5).In(time.FixedZone("", 3600)), Origins: []*netip.Addr{nil, new(netip.MustParseAddr("192.0.2.1"))},
 		Weights: []float64{0, -10.5, 1.0 / 3, 1 << 53}, Ratio: 0.1,
+		plainHeader: plainHeader{plainAudit{[]byte{7}}, "c"}, Tags: map[plainKey]string{"": "d", "0": "", "1": "e", "\n": "f"},
+		Routes: map[string]map[string]*[]float32{"A": {"0": {1.5}, "1": {2}, "e": nil}, "E": {}, "n": nil},
 	}
 }
 
@@ -89,7 +105,8 @@ func checkSingleEdits(t *testing.T, document []byte) {
 }
 
 // escapedDocument has whitespace, reordered members and every kind of escape.
-const escapedDocument = ` { "Counts" : [ [ 1 , 2 ] , [ ] ] ,	"name": "\"\\\/\b\f\n\r\t\u00fC\ud83d\ude00\\", "i": -1, "Empty": { } } `
+const escapedDocument = ` { "Counts" : [ [ 1 , 2 ] , [ ] ] ,	"name": "\"\\\/\b\f\n\r\t\u00fC\ud83d\ude00\\", "i": -1, "Empty": { },
+"Tags" : { "a" : "" , "\u0062":"" } } `
 
 func TestCanonicalDecoderAcceptsDocumentsOfOtherEncoders(t *testing.T) {
 	document := []byte(escapedDocument)
@@ -97,6 +114,7 @@ func TestCanonicalDecoderAcceptsDocumentsOfOtherEncoders(t *testing.T) {
 	checkSingleEdits(t, document)
 	for _, refused := range []string{
 		`{"name":"\ud83d"}`, `{"name":"\ud83d\u0041"}`, `{"name":"\ude00"}`, `{"i":1,"i":1}`, `{"i":1,}`, `{"Ratio":16777217}`, `{"Ratio":1.}`,
+		`{"Tags":{"a":"","\u0061":""}}`, `{"Tags":{"a":"",}}`, `{"plainHeader":{}}`,
 	} {
 		require.False(t, checkCanonicalResult(t, []byte(refused)), refused)
 	}
@@ -121,8 +139,11 @@ func FuzzCanonicalDecoder(f *testing.F) {
 func TestCanonicalDecoderSkipsOtherTypesAndNonzeroTargets(t *testing.T) {
 	type addressPointer *netip.Addr
 	for _, target := range []any{
-		new(any), new(map[string]int), new([1]int), new(json.Number), new(json.RawMessage), new(struct{ netip.Addr }), new(addressPointer),
-		new(struct{ plainOrder }), &plainOrder{ID: 1},
+		new(any), new(map[int]int), new([1]int), new(json.Number), new(json.RawMessage), new(struct{ netip.Addr }), new(addressPointer),
+		new(struct{ *plainOrder }), new(map[netip.Addr]int), new(struct{ plainKey }), &plainOrder{ID: 1},
+		new(struct {
+			plainAudit `json:"audit"`
+		}),
 		new(struct {
 			Count int `json:"count,string"`
 		}),
@@ -135,7 +156,7 @@ func TestCanonicalDecoderSkipsOtherTypesAndNonzeroTargets(t *testing.T) {
 
 func TestCanonicalDecoderNoticesEachMarkThatKindCheckerRefuses(t *testing.T) {
 	order := buildPlainOrder()
-	order.Children[1].NAME = "c"
+	order.Children[1].NAME, order.Children[1].Seal = "c", []byte{1}
 	document, err := json.Marshal(order)
 	require.NoError(t, err)
 	p, refusedCount := getPlan(reflect.TypeOf(order)), 0
@@ -153,5 +174,5 @@ func TestCanonicalDecoderNoticesEachMarkThatKindCheckerRefuses(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, 6, refusedCount)
+	require.Equal(t, 11, refusedCount)
 }
