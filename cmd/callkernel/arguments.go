@@ -25,12 +25,11 @@ func (s *session) findCalls(ctx context.Context, args []string) (calls []located
 	if err != nil {
 		return nil, err
 	}
-	finder := callFinder{fleet: s.selected, callers: map[base.Epoch]adminapi.Target{}}
-	for _, id := range ids {
-		call, err := finder.findCall(ctx, id)
-		if err != nil {
-			return nil, err
-		}
+	records, err := findRecords(ctx, s.selected, ids)
+	if err != nil {
+		return nil, err
+	}
+	for _, call := range records {
 		caller, err := s.getTarget(call.Instance)
 		if err != nil {
 			return nil, err
