@@ -18,6 +18,8 @@ const (
 	CodeIdempotencyConflict = base.CodeIdempotencyConflict
 	CodeCallFinished        = base.CodeCallFinished
 	CodeTooManySignals      = base.CodeTooManySignals
+	CodeUnknownCallback     = base.CodeUnknownCallback
+	CodeCallbackClosed      = base.CodeCallbackClosed
 	CodeDeadlock            = base.CodeDeadlock
 	CodeRedriveRefused      = base.CodeRedriveRefused
 	CodeTerminated          = base.CodeTerminated
@@ -83,6 +85,10 @@ var (
 	ErrCallFinished = newSentinel(CodeCallFinished)
 	// ErrTooManySignals means that the call has already been sent 10,000 signals.
 	ErrTooManySignals = newSentinel(CodeTooManySignals)
+	// ErrUnknownCallback means that the service has not issued a token for that [Callback], or no longer remembers it.
+	ErrUnknownCallback = newSentinel(CodeUnknownCallback)
+	// ErrCallbackClosed means that the wait or the run of a callback has ended without its completion.
+	ErrCallbackClosed = newSentinel(CodeCallbackClosed)
 	// ErrDeadlock means that a call failed to end a cycle of waits for ordering keys.
 	ErrDeadlock = newSentinel(CodeDeadlock)
 	// ErrRedriveRefused means that the handler of a re-drive was not started, because it might have repeated an effect.

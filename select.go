@@ -12,7 +12,7 @@ import (
 
 const maxSelectCases = 1024
 
-// Case is one thing for which [Run.Select] waits: the result of [Signal.Receive] or [After], or a [*Child].
+// Case is one thing for which [Run.Select] waits: the result of [Signal.Receive], [PendingCallback.Receive] or [After], or a [*Child].
 type Case interface {
 	addToCases(cases *protocol.WaitCases) error
 	isSelected(selection *record.Selection) bool
@@ -76,15 +76,29 @@ func (c timeoutCase) addToCases(cases *protocol.WaitCases) error {
 
 func (timeoutCase) isSelected(selection *record.Selection) bool { return selection.IsTimeout }
 
+// signalCase receives a signal, or the callback that is not nil.
 type signalCase struct {
-	name   string
-	err    error
-	decode func(payload []byte) error
+	name     string
+	callback *protocol.CallbackCase
+	err      error
+	decode   func(payload []byte) error
 }
 
 func (c signalCase) addToCases(cases *protocol.WaitCases) error {
-	cases.Signals = append(cases.Signals, c.name)
+	if cases.Signals = append(cases.Signals, c.name); c.callback != nil {
+		cases.Callbacks = append(cases.Callbacks, *c.callback)
+	}
 	return c.err
+}
+
+// newCaseDecoder returns the decode of a signalCase. target may be nil.
+func newCaseDecoder[T any](codec Codec, subject string, target *T) func(payload []byte) error {
+	return func(payload []byte) (err error) {
+		if target != nil {
+			*target, err = decodePayload[T](codec, subject, payload)
+		}
+		return err
+	}
 }
 
 func (c signalCase) isSelected(selection *record.Selection) bool { return selection.Signal == c.name }

@@ -85,10 +85,5 @@ func (s *Signal[T]) Wait(ctx context.Context, run *Run, name string) (payload T,
 // Receive returns the case of [Run.Select] that receives the next signal of this kind into target, which may be nil.
 // A payload that does not fit T suspends the run.
 func (s *Signal[T]) Receive(target *T) Case {
-	return signalCase{name: s.name, err: s.err, decode: func(payload []byte) (err error) {
-		if target != nil {
-			*target, err = decodePayload[T](s.codec, "signal "+s.name, payload)
-		}
-		return err
-	}}
+	return signalCase{name: s.name, err: s.err, decode: newCaseDecoder(s.codec, "signal "+s.name, target)}
 }

@@ -159,9 +159,13 @@ func decodeBody[T any](ctx context.Context, body *requestBody) (value T, err err
 		}
 	}
 	if err != nil {
-		return value, base.Errorf(base.CodeInvalidPayload, "the body is not JSON of the expected type: %s", base.ShortenText(err.Error(), maxCauseBytes))
+		return value, newBodyTypeError(err)
 	}
 	return value, nil
+}
+
+func newBodyTypeError(cause error) error {
+	return base.Errorf(base.CodeInvalidPayload, "the body is not JSON of the expected type: %s", base.ShortenText(cause.Error(), maxCauseBytes))
 }
 
 // hasUnpairedSurrogate reports whether valid JSON has an escape that encoding/json would replace by U+FFFD.

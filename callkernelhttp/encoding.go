@@ -134,6 +134,8 @@ var statusCodes = map[base.Code]int{
 	base.CodeCallFinished:            http.StatusConflict,
 	base.CodeTooManySignals:          http.StatusConflict,
 	base.CodeInDoubt:                 http.StatusConflict,
+	base.CodeUnknownCallback:         http.StatusNotFound,
+	base.CodeCallbackClosed:          http.StatusGone,
 	base.CodeExpired:                 http.StatusGone,
 	base.CodePayloadTooLarge:         http.StatusRequestEntityTooLarge,
 	base.CodeBacklogFull:             http.StatusTooManyRequests,

@@ -62,6 +62,7 @@ func setUpBooking(ctx context.Context, k *callkernel.Kernel) error {
 		return countBookings(ctx, tx, request)
 	})
 	internal.HandleTx(k, countBookings)
+	inspectedTruck.Handle(k, inspectTruck)
 	countRows.Handle(k, countBookings)
 	review.Handle(k, func(ctx context.Context, run *callkernel.Run, _ order) (callkernel.CommitFunc[string], error) {
 		decision, err := approval.Wait(ctx, run, "approval")

@@ -30,3 +30,7 @@ The cause that a terminated attempt sees is derived from the record. A stored ca
 ## Cost and evidence
 
 The change adds about 1,200 product lines. The simulator's `control` scenario passes 200 seeds under faults and failovers.
+It detects its four mutations within 13 seeds. It also found that a request which changed nothing was answered by a deposed leader, so each now forces a commit.
+
+On shared cores, 1,000 calls took 36 to 60 ms without a pause, and 28 to 58 ms with ten pauses of other methods. With 20,000 sleeping runs, a pause and its resume took 8 to 14 ms,
+and a termination without a run id 25 to 43 ms.

@@ -14,13 +14,18 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-// killLeader kills the node that runs the instance of service which owns routingKey. The platform restarts it.
-func killLeader(t *testing.T, dataDirectory, service, routingKey string) {
+// readLeaderPID returns the process that runs the instance of service which owns routingKey.
+func readLeaderPID(t *testing.T, dataDirectory, service, routingKey string) int {
 	content, err := os.ReadFile(filepath.Join(dataDirectory, findLeader(t, dataDirectory, service, routingKey)+".pid"))
 	require.NoError(t, err)
 	pid, err := strconv.Atoi(strings.TrimSpace(string(content)))
 	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	return pid
+}
+
+// killLeader kills that process, which the platform restarts.
+func killLeader(t *testing.T, dataDirectory, service, routingKey string) {
+	require.NoError(t, syscall.Kill(readLeaderPID(t, dataDirectory, service, routingKey), syscall.SIGKILL))
 }
 
 // repeatCallkernel repeats a command until it succeeds with an output that contains expected.
@@ -33,7 +38,7 @@ func repeatCallkernel(t *testing.T, dataDirectory, expected string, args ...stri
 	return output
 }
 
-func TestOperatorPausesAndTerminatesUnderKills(t *testing.T) {
+func TestPauseTerminationAndWebhookSurviveKills(t *testing.T) {
 	t.Parallel()
 	dataDirectory, bookingsURL, chargesURL := startPlatform(t)
 	repeatCallkernel(t, dataDirectory, "payments.charge is paused", "pause", "payments.charge", "--reason", "maintenance")
@@ -52,4 +57,11 @@ func TestOperatorPausesAndTerminatesUnderKills(t *testing.T) {
 	repeatCallkernel(t, dataDirectory, "terminated, failed", "terminate", refundID, "--yes")
 	repeatCallkernel(t, dataDirectory, refundID, "calls", "list", "--error-code", "terminated")
 	require.Regexp(t, `^200 \[{"key":"[^"]+","cents":50000,"is_refunded":false}]`, sendRequest(t, "GET", chargesURL+"?booking=b1", ""))
+
+	pid := readLeaderPID(t, dataDirectory, "payments", "b2")
+	sendRequest(t, "PUT", bookingsURL+"b2", strings.NewReplacer("visa", provider.TransferCard, "T1", "T2").Replace(validBody))
+	kerneltest.WaitUntil(t, "the transfer", func() bool { return sendRequest(t, "GET", chargesURL+"?booking=b2", "") != "200 []\n" })
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	require.Contains(t, sendRequest(t, "GET", bookingsURL+"b2/watch", ""), `{"state":"confirmed"}`)
+	require.Regexp(t, `^200 \[{"key":"[^"]+","cents":50000,"is_refunded":false}]`, sendRequest(t, "GET", chargesURL+"?booking=b2", ""))
 }

@@ -61,7 +61,8 @@ func TestPausedLeaderCannotChargeAfterItsSuccessorHasAborted(t *testing.T) {
 	require.NoError(t, err)
 	nodes := make(map[string]*exec.Cmd)
 	for _, node := range directory.ListInstances() {
-		command := startMain(t, "-process", node.Name, "-data-dir", dataDirectory, "-api", apiAddress, "-provider", server.Listener.Addr().String())
+		command := startMain(t, "-process", node.Name, "-data-dir", dataDirectory, "-api", apiAddress, "-webhooks=",
+			"-provider", server.Listener.Addr().String())
 		nodes[node.Name] = command
 		t.Cleanup(func() {
 			require.NoError(t, command.Process.Kill())

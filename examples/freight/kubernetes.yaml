@@ -20,6 +20,13 @@ spec:
 ---
 apiVersion: v1
 kind: Service
+metadata: {name: payments-webhooks}
+spec:
+  selector: {app: payments}
+  ports: [{port: 7282}]
+---
+apiVersion: v1
+kind: Service
 metadata: {name: booking}
 spec:
   clusterIP: None
@@ -148,7 +155,7 @@ spec:
       containers:
         - name: freight
           image: freight:1
-          args: [-process=$(POD_NAME), -host=$(HOST_NAME), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-provider=provider:7281"]
+          args: [-process=$(POD_NAME), -host=$(HOST_NAME), -data-dir=/data, -directory=/etc/freight/directory.yaml, -certs=/etc/certs, "-provider=provider:7281", "-webhooks=:7282"]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
@@ -248,4 +255,4 @@ apiVersion: v1
 kind: Pod
 metadata: {name: provider, labels: {app: provider}}
 spec:
-  containers: [{name: freight, image: "freight:1", args: [-process=provider, -data-dir=/tmp, "-provider=:7281"]}]
+  containers: [{name: freight, image: "freight:1", args: [-process=provider, -data-dir=/tmp, "-provider=:7281", "-webhooks=payments-webhooks:7282"]}]

@@ -98,7 +98,7 @@ func startMain(t *testing.T, args ...string) *exec.Cmd {
 // startPlatform runs the example on free ports until the test ends.
 func startPlatform(t *testing.T) (dataDirectory, bookingsURL, chargesURL string) {
 	dataDirectory, apiAddress, providerAddress := writeDirectory(t), kerneltest.ReserveAddress(t), kerneltest.ReserveAddress(t)
-	command := startMain(t, "-data-dir", dataDirectory, "-api", apiAddress, "-provider", providerAddress)
+	command := startMain(t, "-data-dir", dataDirectory, "-api", apiAddress, "-provider", providerAddress, "-webhooks", kerneltest.ReserveAddress(t))
 	t.Cleanup(func() { require.NoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait())) })
 	initServices(t, dataDirectory)
 	return dataDirectory, "http://" + apiAddress + "/bookings/", "http://" + providerAddress + "/charges"

@@ -101,7 +101,7 @@ func listAttemptEvents(run *Record) []Event {
 		event.State, event.Detail = "retrying", fmt.Sprintf("failure %d in a row: %v", run.Failures, run.Error)
 		event.StartedAt, event.EndedAt = run.FailedAt, run.WakeAt
 	case len(run.AwaitedSignals) > 0:
-		event.State, event.Detail = StepWaiting, "waits for the signal "+joinNames(run.AwaitedSignals)
+		event.State, event.Detail = StepWaiting, run.DescribeAwaitedSignals()
 	case !run.WakeAt.IsZero():
 		event.State = StepWaiting
 	}

@@ -52,14 +52,22 @@ func Register(k *callkernel.Kernel, api provider.API) {
 // chargeDeposit can run several times for one call. Every attempt sends the same key, so the
 // provider charges once.
 func (s service) chargeDeposit(ctx context.Context, run *callkernel.Run, payment provider.Payment) (callkernel.CommitFunc[Receipt], error) {
-	err := s.provider.Charge(ctx, run.IdempotencyKey(), payment)
-	if errors.Is(err, provider.ErrDeclined) {
-		return nil, callkernel.Permanent(ErrDeclined)
+	collect := s.requestCharge
+	if payment.Card == provider.TransferCard {
+		collect = s.collectTransfer
 	}
-	if err != nil {
+	if err := collect(ctx, run, payment); err != nil {
 		return nil, err
 	}
 	return insertDeposit(Receipt{Booking: payment.Booking, Cents: payment.Cents, ProviderKey: run.IdempotencyKey()}), nil
+}
+
+func (s service) requestCharge(ctx context.Context, run *callkernel.Run, payment provider.Payment) error {
+	err := s.provider.Charge(ctx, run.IdempotencyKey(), payment)
+	if errors.Is(err, provider.ErrDeclined) {
+		return callkernel.Permanent(ErrDeclined)
+	}
+	return err
 }
 
 // abortCharge undoes a charge that may have reached the provider before its call was cancelled or

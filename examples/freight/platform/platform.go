@@ -23,8 +23,8 @@ import (
 // shutdownTimeout is below the grace period of the Kubernetes manifest.
 const shutdownTimeout = 320 * time.Second
 
-// Addresses holds the HOST:PORT of the HTTP servers.
-type Addresses struct{ BookingAPI, Provider string }
+// Addresses holds the HOST:PORT of the HTTP servers. Without Webhooks, no transfer is settled.
+type Addresses struct{ BookingAPI, Provider, Webhooks string }
 
 // SetUpService registers the handlers of the instance's service and creates its tables. A node calls it whenever
 // it takes an instance over. closingCron is payments.NightlyCron, except in tests.
@@ -55,14 +55,18 @@ func SetUpService(ctx context.Context, k *callkernel.Kernel, api provider.API, c
 	})
 }
 
-// RunNode serves until ctx ends, and then hands the node's instances over. A node of booking also serves the HTTP API.
-func RunNode(ctx context.Context, node *callkernel.Node, apiAddress string) (err error) {
-	if node.GetStats().Service == "booking" {
+// RunNode serves until ctx ends, and then hands the node's instances over. A node of booking also serves the HTTP API, and one of
+// payments the provider's webhooks.
+func RunNode(ctx context.Context, node *callkernel.Node, addresses Addresses) (err error) {
+	switch service := node.GetStats().Service; {
+	case service == "booking":
 		var handler http.Handler
 		if handler, err = booking.NewHandler(node); err == nil {
-			err = serveHTTP(ctx, apiAddress, handler)
+			err = serveHTTP(ctx, addresses.BookingAPI, handler)
 		}
-	} else {
+	case service == "payments" && addresses.Webhooks != "":
+		err = serveHTTP(ctx, addresses.Webhooks, payments.NewWebhookHandler(node))
+	default:
 		<-ctx.Done()
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
@@ -71,12 +75,15 @@ func RunNode(ctx context.Context, node *callkernel.Node, apiAddress string) (err
 }
 
 // RunProvider runs the payment provider on the database at path until ctx ends.
-func RunProvider(ctx context.Context, path, address string) error {
+func RunProvider(ctx context.Context, path string, addresses Addresses) error {
 	ledger, err := provider.OpenLedger(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(serveHTTP(ctx, address, provider.NewHandler(ledger)), ledger.Close())
+	if addresses.Webhooks != "" {
+		go ledger.SendWebhooks(ctx, "http://"+addresses.Webhooks+payments.WebhookPath)
+	}
+	return errors.Join(serveHTTP(ctx, addresses.Provider, provider.NewHandler(ledger)), ledger.Close())
 }
 
 func serveHTTP(ctx context.Context, address string, handler http.Handler) error {

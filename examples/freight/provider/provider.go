@@ -10,12 +10,14 @@ import (
 	_ "modernc.org/sqlite" // The driver of database/sql.
 )
 
-// The cards that show failures.
+// The cards that behave differently from all others.
 const (
 	// DeclinedCard is the card for which every charge fails.
 	DeclinedCard = "declined"
 	// ClosedCard is the card whose account closes after a charge, so that every refund fails.
 	ClosedCard = "closed"
+	// TransferCard stands for a bank transfer, whose outcome a webhook reports later.
+	TransferCard = "transfer"
 )
 
 var errAccountClosed = errors.New("the account is closed")
@@ -28,6 +30,8 @@ type Payment struct {
 	Booking string `json:"booking"`
 	Card    string `json:"card"`
 	Cents   int64  `json:"cents"`
+	// Reference ends the URL of the webhook of a transfer.
+	Reference string `json:"reference,omitzero"`
 }
 
 // API is the provider's interface. Both methods are idempotent by key.
@@ -50,7 +54,8 @@ func OpenLedger(path string) (Ledger, error) {
 	database.SetMaxOpenConns(1)
 	if _, err := database.Exec(`PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
 		CREATE TABLE IF NOT EXISTS charges (key TEXT PRIMARY KEY, booking TEXT, cents INTEGER, is_refunded BOOLEAN);
-		CREATE TABLE IF NOT EXISTS closed_accounts (key TEXT PRIMARY KEY)`); err != nil {
+		CREATE TABLE IF NOT EXISTS closed_accounts (key TEXT PRIMARY KEY);
+		CREATE TABLE IF NOT EXISTS transfers (reference TEXT PRIMARY KEY, is_reported BOOLEAN)`); err != nil {
 		return Ledger{}, errors.Join(err, database.Close())
 	}
 	return Ledger{database}, nil
@@ -66,6 +71,9 @@ func (l Ledger) Charge(_ context.Context, key string, payment Payment) error {
 		key, payment.Booking, payment.Cents).Scan(&isRefunded)
 	if isRefunded {
 		return ErrDeclined
+	}
+	if err == nil && payment.Card == TransferCard {
+		_, err = l.Exec("INSERT OR IGNORE INTO transfers VALUES (?, FALSE)", payment.Reference)
 	}
 	if err == nil && payment.Card == ClosedCard {
 		_, err = l.Exec("INSERT OR IGNORE INTO closed_accounts VALUES (?)", key)

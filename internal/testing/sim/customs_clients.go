@@ -54,8 +54,12 @@ func (c *customs) newReviewClient(key int) *reviewClient {
 
 // retryRequest runs request in a process of the calling service, until it returns without a fault.
 func (c *customs) retryRequest(request func(context.Context, *cluster.Process) error) error {
+	return c.retryRequestAt(c.callers, request)
+}
+
+func (c *customs) retryRequestAt(instances []*cluster.Instance, request func(context.Context, *cluster.Process) error) error {
 	for ; c.Controller().IsAlive(); c.Sleep(customsRetryDelay) {
-		instance := world.DrawElement(c.Random(), c.callers...)
+		instance := world.DrawElement(c.Random(), instances...)
 		process := instance.Process
 		if process == nil || process.Node == nil && !process.IsServing() {
 			continue

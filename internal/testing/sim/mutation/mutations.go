@@ -11,7 +11,7 @@ import (
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
 	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations, earlyResultMutations, archiveMutations,
-	controlMutations, rateLimitMutations,
+	controlMutations, callbackMutations, rateLimitMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -42,6 +42,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(rateLimitMutations, m) {
 		return "rate-limits"
+	}
+	if slices.Contains(callbackMutations, m) {
+		return "callbacks"
 	}
 	if slices.Contains(holdMutations, m) {
 		return "holds"

@@ -72,7 +72,7 @@ func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 	}
 	layout := spec.Layout
 	if spec.Name == providerName {
-		return platform.RunProvider(ctx, layout.DatabaseFile(spec.Name), spec.Addresses.Provider)
+		return platform.RunProvider(ctx, layout.DatabaseFile(spec.Name), spec.Addresses)
 	}
 	directory, err := callkernel.LoadDirectory(layout.DirectoryFile())
 	if err != nil {
@@ -98,7 +98,7 @@ func RunChild(ctx context.Context, encodedSpec string, output io.Writer) error {
 			time.Sleep(sampleInterval)
 		}
 	}()
-	return platform.RunNode(ctx, node, spec.Addresses.BookingAPI)
+	return platform.RunNode(ctx, node, spec.Addresses)
 }
 
 // sampler keeps the counts of the kernels that have left the node.
