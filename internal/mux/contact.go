@@ -88,6 +88,8 @@ type contactTable struct {
 	spentBudget, skippedCount, interval int
 	// pauseEnd is watchTicks after the latest tick in which a link was paused.
 	pauseEnd int
+	// isSlow is the argument of SetSlow.
+	isSlow bool
 	// tickDeadline is when the next tick counts as stopped, or 0 on a quiescent node.
 	tickDeadline time.Duration
 	// blockedQueryEnd is blockedQueryHold after a query last waited for a silent peer.
@@ -111,8 +113,19 @@ func (t *contactTable) admitTick(timeoutFactor int) bool {
 
 func (t *contactTable) notePause() { t.pauseEnd = t.tick + watchTicks }
 
+// SetSlow says whether this node is much slower than its replicas. Its peers then take its silence for congestion, which its own timeout
+// factor shows only later.
+func (m *Mux) SetSlow(isSlow bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.contacts.isSlow = isSlow
+}
+
 // getAnswerFactor returns by how much a peer should lengthen its wait for this node's greetings.
 func (m *Mux) getAnswerFactor() int {
+	if m.contacts.isSlow {
+		return maxAnswerFactor
+	}
 	if m.contacts.tick < m.contacts.pauseEnd || m.hasMissedTicks() {
 		return max(m.timeoutFactor, slowAnswerFactor)
 	}

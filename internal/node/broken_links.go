@@ -78,6 +78,7 @@ func (n *Node) checkLinks() {
 		}
 	}
 	var failedPeers []mux.Peer
+	n.mux.SetSlow(h.slowScore.IsSlow)
 	h.report.Contacts, failedPeers = n.mux.CheckContacts(reports, max(n.timeoutFactor, 1), n.isQuiescent)
 	failedPeers = slices.DeleteFunc(slices.Clone(failedPeers), func(peer mux.Peer) bool { // Its probes wait behind the pieces.
 		m := n.members.findHeard(peer.Target)

@@ -12,7 +12,7 @@ import (
 // meanwhile, but serves everything else. A move that a fault causes does not wait.
 
 // slowHandOverTimeout bounds the wait of a slow node for the final commit, which follows all work that its writer has queued.
-const slowHandOverTimeout = 3 * time.Second
+const slowHandOverTimeout = 1500 * time.Millisecond
 
 // gracePhase is the progress of that wait.
 type gracePhase int

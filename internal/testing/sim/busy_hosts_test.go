@@ -121,3 +121,14 @@ func TestCPUProbesDoNotSpreadThroughBusyService(t *testing.T) {
 		return nil
 	})
 }
+
+// A full link delays some connections of the slow node for seconds.
+func TestSuccessorOfSlowNodeDoesNotTakeItsSilenceForBrokenLink(t *testing.T) {
+	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
+		slow := f.findPreferredMachine()
+		defer newSlowLinkFault(200 * time.Millisecond).inject(slow)()
+		f.callAllInstancesFor(slowLeaderTimeout)
+		defer setLinkStates(f.findRunningMachine(), slow, network.LinkDown, network.LinkDown)()
+		return f.checkServiceFor(10*time.Second, time.Second, 0)
+	})
+}
