@@ -77,6 +77,18 @@ Two runs of `fleet` without faults had 56 and 51 moves under load, and the secon
 
 **Neither change has run on those hosts.**
 
+## A link of 200 kbit/s
+
+The script's link has a burst of 20 kB and barely less than the load needs, so the score passes its threshold only 3 to 5 s after the fault, and in some runs falls below it again. Seconds until the move, eight runs at once:
+
+| The slow node waits for its final commit for | Runs |
+|---|---|
+| 3 s | 6.1; 7.2; 7.2; 8.2; 9.2; 10.2; 11.2; 13.8 |
+| **1.5 s** | 6.6; 6.7; 6.7; 7.7; 8.2; 8.7; 8.7; 13.8. Again: 6.2; 7.2; 7.7; 8.2; 8.7; 9.2; 9.7; 10.7 |
+
+**So one run in eight still misses 10 s.** In that of 13.8 s the score was between 45 and 180 ms for 6 s, and the move took 1.3 s. I did not try a lower threshold, which would move instances between healthy zones.
+In three of eight runs the successor, and in more a caller, then took the full link for a broken one and handed over too. A slow node now advertises the highest timeout factor.
+
 ## Committing without the leader's disk
 
 Not built. SQLite's commit would precede the leader's log, so after a crash the database could be ahead of it, which recovery and the restart proof exclude. The WAL and its checkpoints use the same disk.

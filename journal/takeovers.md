@@ -120,3 +120,29 @@ For 3 s after a group loses its leader, the other writers of its congested nodes
 | 6 times the step, if the batches are large | 1.7; 1.8 s | Rejected. On a busy fleet every writer qualifies, and most of its step is a wait for the followers |
 | The same, only if the step has left work | 3.3; 2.5 s | Flow control keeps the backlog at the callers, so few steps do |
 | **16 times the step without its commit** | 1.9; 1.9 s | Kept. A writer that uses little CPU time hardly waits |
+
+## After an outage of a whole service
+
+On 100 one-core hosts, the 15 nodes of `customs` came back within 6 s of each other. Nine instances were elected on other nodes than their own, up to three on one, and most returned only after 30 s.
+On a busy host a process gets one share of the core, however many instances it runs. They served their first calls 9 to 21 s after the outage.
+
+- The first election of a process waits for the preferred node. My first version read that from the placement, which begins with the node itself until the preferred one has settled, and so never waited.
+- A node that runs several instances and is behind returns them without the delay for congestion. A node without an instance dials its standby links eight at a time.
+
+A model of 100 nodes on five cores, with an outage of ten for 12 s:
+
+| | Instances on another node | They returned after | Every sender had progressed after | Fresh p99 |
+|---|---|---|---|---|
+| Before | 4 | 17 to 27 s | 12.2 s | 2.6 s |
+| With early returns | 6 | 7 to 17 s | 7.7 s | 2.6 s |
+| And the wait, two runs | 5; 1 | Not recorded; 7 s | 9.6; 6.2 s | 2.1; 1.2 s |
+
+## A lost zone
+
+**The target of 3 s is missed on busy or defective hosts.** The simulator meets it, and so do 60 processes on hosts that are 62% busy: 2.1 s. At 88% they opened the instances after 1.3 to 3.1 s, and served the last call after 5.7 s.
+On 100 two-core hosts, 161 of 200 instances had a leader within 2 s, but the slowest served its calls after 47 s. Every wait of over 13 s that I traced was in a group whose only other voter was on one host, which six idle followers
+saturated. Waits of 5 to 12 s had a voter on a host that lost 40% of its time to the hypervisor, where the election timeout reaches 5 s.
+
+- Counting a quarter of the congestion in that timeout, instead of half, caused 41 elections in `TestOverloadCausesNoElectionAndNoDemotion`, and was dropped.
+- The [priority](#priority) was in all these runs. It does not shorten the detection.
+- Not built: replacing the replicas of a node that stays slow. That alone would have helped the worst groups, at the cost of a snapshot each.

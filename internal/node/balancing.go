@@ -21,8 +21,6 @@ const (
 	loadInterval = 4 * time.Second
 	// loadTimeout is the age from which a node's load is unknown. It allows for lost frames and a congested sender.
 	loadTimeout = 5 * loadInterval
-	// maxInputDelay is the wait for a commit beyond which a node is behind.
-	maxInputDelay = 500 * time.Millisecond
 )
 
 // loadFramePrefix precedes the JSON of a placement.Load. Only a node whose report has AcceptsLoads gets such a frame.
@@ -103,7 +101,7 @@ func (n *Node) measureLoad() (_ placement.Load, isKnown bool) {
 	return placement.Load{
 		CoreCount: sample.CoreCount, IdleShare: float64(sample.Idle-previous.Idle) / elapsed / float64(sample.CoreCount),
 		InstanceCores: float64(sample.Process-previous.Process) / elapsed / float64(max(len(n.running), 1)),
-		PeerCounts:    n.mux.CountInstanceStreams(), IsBehind: n.health.inputDelays.getMedian() > maxInputDelay,
+		PeerCounts:    n.mux.CountInstanceStreams(), IsBehind: n.isBehind(),
 	}, sample.CoreCount == previous.CoreCount
 }
 

@@ -43,6 +43,12 @@ func (n *Node) measureOwnLoad() {
 // isSlowByItself is false for a slow disk, which no load of the processor explains.
 func (h *health) isSlowByItself() bool { return h.isSelfSaturated && !hasSlowDisk(h.score) }
 
+// A node is behind for behindHold after its inputs have waited longer than maxInputDelay.
+const (
+	maxInputDelay = 500 * time.Millisecond
+	behindHold    = 2 * time.Second
+)
+
 // inputDelays holds, for each of the latest ticks, the longest engine.Engine.GetInputDelay of the node's instances.
 type inputDelays [5]time.Duration
 
@@ -60,7 +66,17 @@ func (n *Node) measureInputDelay() {
 	for _, running := range n.listRunningInstances() {
 		delays[0] = max(delays[0], running.engine.GetInputDelay())
 	}
+	if delays.getMedian() > maxInputDelay {
+		n.health.behindEnd = n.getTime() + behindHold
+	}
 }
+
+// isBehind reports whether the inputs of an instance have lately waited long for their commit.
+func (n *Node) isBehind() bool { return n.getTime() < n.health.behindEnd }
+
+// isOverloaded reports whether an instance should not wait before it returns to its preferred node. On a busy host a process gets one share
+// of the cores however many instances it runs, so together they may never catch up.
+func (n *Node) isOverloaded() bool { return len(n.listRunningInstances()) > 1 && n.isBehind() }
 
 // maxTransientQueueing is the CPUQueueing of a process that gets 5% of a core.
 const maxTransientQueueing = 900 * time.Millisecond

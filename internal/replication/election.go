@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,10 @@ type election struct {
 	// leaderSeenAt and leaderTimedOutAt are on Node.clock. The latter is 0 if no leader has been silent for too long.
 	leaderSeenAt, leaderTimedOutAt time.Duration
 
+	// firstCampaignAt is the monotonic time of the first attempt to campaign, or 0. hasKnownLeader includes this replica.
+	firstCampaignAt time.Duration
+	hasKnownLeader  bool
+
 	campaignAlarm base.Alarm
 	isCampaigning bool
 	campaignCount int
@@ -34,7 +39,7 @@ func (g *group) setLeader(p *peer) {
 	if p == nil {
 		return
 	}
-	if g.leaderSeenAt = g.node.clock; g.mayFailOver {
+	if g.leaderSeenAt, g.hasKnownLeader = g.node.clock, true; g.mayFailOver {
 		g.mayFailOver = false
 		g.node.health.recordInterruption(g.node.scheduler.Now().Monotonic, g.node.limits.ElectionTimeout)
 	}
@@ -62,7 +67,7 @@ func (g *group) handleRole(role raft.StateType) {
 		g.endLeadership()
 	case g.leadership == nil:
 		g.setLeader(nil)
-		g.isCampaigning, g.mayFailOver = false, true
+		g.isCampaigning, g.mayFailOver, g.hasKnownLeader = false, true, true
 		g.campaignAlarm.Stop()
 		g.beginLeadership()
 	}
@@ -139,10 +144,30 @@ func (g *group) campaign() {
 	if g.isCampaigning = false; !g.canCampaign() {
 		return
 	}
+	if wait := g.computeWaitForPreferredNode(); wait > 0 {
+		g.scheduleCampaign(wait)
+		return
+	}
 	g.scheduleCampaign(g.drawRetryDelay())
 	g.campaignCount++
 	_ = g.raft.Campaign() // It cannot be refused.
 	g.handleReady()
+}
+
+// computeWaitForPreferredNode leaves the first election after a restart to the preferred node. When a whole service restarts, its first
+// nodes would otherwise lead several instances each, and return them during the backlog of calls. Only a congested node waits for one
+// that is not connected, since its processes take seconds to start (journal/takeovers.md).
+func (g *group) computeWaitForPreferredNode() time.Duration {
+	n, preferred := g.node, g.settings.placement.PreferredNode
+	if g.hasKnownLeader || preferred == "" || preferred == n.options.Name || !g.Configuration.hasVoter(preferred) {
+		return 0
+	}
+	now, timeout := n.scheduler.Now().Monotonic, (n.getTimeouts(nil).congestion-n.limits.ElectionTimeout)/2
+	if n.getPeer(preferred).isConnected() {
+		timeout += n.limits.ElectionTimeout / 4
+	}
+	g.firstCampaignAt = cmp.Or(g.firstCampaignAt, now)
+	return g.firstCampaignAt + timeout - now
 }
 
 func (g *group) handleVoteRequest(p *peer, m *raftpb.Message) {

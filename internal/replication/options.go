@@ -125,4 +125,8 @@ type Placement struct {
 	ForkWitness string
 	// HasBrokenLink says that this node cannot reach a peer that others reach. Calls wait for its transfer, whose backoff then does not grow.
 	HasBrokenLink bool
+	// PreferredNode is the node that should lead once all nodes run, or "". Nodes can begin with this one meanwhile.
+	PreferredNode string
+	// IsOverloaded says that this node runs several instances, and is behind. Its congestion then delays no transfer.
+	IsOverloaded bool
 }
