@@ -8,7 +8,8 @@ import (
 )
 
 // callbacksSchema is created with its first row. Its key is a hash of the token, so the duration of a lookup tells nothing of a stored one.
-const callbacksSchema = `CREATE TABLE IF NOT EXISTS callkernel_callbacks (hash BLOB PRIMARY KEY, run INTEGER NOT NULL, step BLOB NOT NULL) WITHOUT ROWID`
+const callbacksSchema = `CREATE TABLE IF NOT EXISTS callkernel_callbacks
+	(hash BLOB PRIMARY KEY, run INTEGER NOT NULL, step BLOB NOT NULL) WITHOUT ROWID`
 
 func hashToken(token string) []byte {
 	hash := sha256.Sum256([]byte(token))
