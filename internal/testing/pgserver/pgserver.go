@@ -1,0 +1,143 @@
+// Package pgserver runs PostgreSQL on loopback for tests.
+package pgserver
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	_ "github.com/jackc/pgx/v5/stdlib" // The driver "pgx".
+
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
+)
+
+// unprivilegedID is the user and group "nobody". PostgreSQL refuses to run as root.
+const unprivilegedID = 65534
+
+// ErrNotInstalled is the error of Create if it finds no PostgreSQL.
+var ErrNotInstalled = errors.New("needs initdb and postgres, on PATH or in /usr/lib/postgresql")
+
+// Server is a database cluster in a temporary directory.
+type Server struct {
+	programDirectory, directory, address string
+	releaseAddress                       func()
+	process                              *exec.Cmd
+	databaseCount                        atomic.Int64
+}
+
+// Create returns a running server with the given settings, each of the form NAME=VALUE. Remove must follow.
+func Create(settings ...string) (_ *Server, err error) {
+	program, err := exec.LookPath("initdb")
+	if installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); err != nil && len(installed) > 0 {
+		program = installed[len(installed)-1]
+	} else if err != nil {
+		return nil, ErrNotInstalled
+	}
+	addresses, release, err := loopback.ReserveAddresses(1)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{programDirectory: filepath.Dir(program), address: addresses[0], releaseAddress: release}
+	if err = s.initializeDirectory(settings); err == nil {
+		err = s.Start()
+	}
+	if err != nil {
+		s.Remove()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Server) newCommand(program string, args ...string) *exec.Cmd {
+	command := exec.Command(filepath.Join(s.programDirectory, program), append(args, "-D", s.directory)...)
+	if command.Dir = s.directory; os.Geteuid() == 0 {
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}}
+	}
+	return command
+}
+
+func (s *Server) initializeDirectory(settings []string) (err error) {
+	if s.directory, err = os.MkdirTemp("", "callkernel-postgresql-"); err == nil && os.Geteuid() == 0 {
+		err = os.Chown(s.directory, unprivilegedID, unprivilegedID)
+	}
+	if err != nil {
+		return err
+	}
+	command := s.newCommand("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--locale=C")
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("initdb: %w: %s", err, output)
+	}
+	host, port, _ := net.SplitHostPort(s.address)
+	content := fmt.Sprintf("listen_addresses='%s'\nport=%s\nunix_socket_directories=''\nmax_connections=400\n%s\n",
+		host, port, strings.Join(settings, "\n"))
+	return os.WriteFile(filepath.Join(s.directory, "postgresql.auto.conf"), []byte(content), 0o600)
+}
+
+// Start returns once the server accepts connections.
+func (s *Server) Start() error {
+	log, err := os.Create(filepath.Join(s.directory, "server.log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := s.newCommand("postgres")
+	command.Stdout, command.Stderr = log, log
+	if err := command.Start(); err != nil {
+		return err
+	}
+	s.process = command
+	for deadline := time.Now().Add(kerneltest.Timeout); ; time.Sleep(20 * time.Millisecond) {
+		if err = s.executeStatement(`SELECT`); err == nil {
+			return nil
+		} else if time.Now().After(deadline) {
+			output, _ := os.ReadFile(log.Name()) // err is the cause.
+			return fmt.Errorf("PostgreSQL does not start: %w: %s", err, output)
+		}
+	}
+}
+
+func (s *Server) executeStatement(statement string) error {
+	db, err := sql.Open("pgx", s.formatURL("postgres"))
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	_, err = db.ExecContext(context.Background(), statement)
+	return err
+}
+
+func (s *Server) formatURL(database string) string {
+	return "postgres://test@" + s.address + "/" + database + "?sslmode=disable"
+}
+
+// CreateDatabase returns the URL of an empty database.
+func (s *Server) CreateDatabase() (url string, _ error) {
+	name := fmt.Sprint("test_", s.databaseCount.Add(1))
+	return s.formatURL(name), s.executeStatement(`CREATE DATABASE ` + name)
+}
+
+// Crash ends all processes of the server at once, without a checkpoint or a flush of its log. The next Start recovers the data.
+func (s *Server) Crash() {
+	if s.process != nil {
+		_ = s.process.Process.Signal(syscall.SIGQUIT) // The server may have exited.
+		_ = s.process.Wait()
+		s.process = nil
+	}
+}
+
+// Remove ends the server, and deletes its files.
+func (s *Server) Remove() {
+	s.Crash()
+	s.releaseAddress()
+	os.RemoveAll(s.directory)
+}
