@@ -46,7 +46,6 @@ func (e *Endpoint) Announce(callPeers, otherPeers []string) {
 
 // admitAnnouncementSearch reports whether the unanswered announcement s may search. Half of the budget is left to the dials of calls.
 func (m *Mux) admitAnnouncementSearch(s *stream) bool {
-	s.retryCount++
 	spentBudget := m.searchBudgetFullAt - m.options.Scheduler.Now().Monotonic
 	return s.retryCount%announcementSearchRetries == 0 && spentBudget < maxSearchBurst/2*searchInterval
 }

@@ -31,10 +31,15 @@ func (n *countingNetwork) HandleFrame(conn base.Conn, frame []byte) {
 
 // startCountingNode starts a node of service "a" that adds its received frames to frameCount.
 func (f *fixture) startCountingNode(name string, frameCount *int) *mux.Mux {
+	return f.startCountingFollower(name, "", frameCount)
+}
+
+// startCountingFollower is startCountingNode for a node that names leader as the node of every instance.
+func (f *fixture) startCountingFollower(name, leader string, frameCount *int) *mux.Mux {
 	physical := &countingNetwork{Network: f.newNetwork(name), frameCount: frameCount}
 	started := mux.New(mux.Options{
 		Node: name, Service: "a", Scheduler: f.processes[name], GetDirectory: func() *directory.Snapshot { return f.snapshot },
-		FindLeader: func(string) (string, uint64) { return "", 0 },
+		FindLeader: func(string) (string, uint64) { return leader, 0 },
 	})
 	assert.NoError(f.t, started.Listen(physical, name+":1"))
 	return started

@@ -31,8 +31,7 @@ type stream struct {
 	// alarm repeats the requests of a dial.
 	alarm         base.Alarm
 	redirectCount int
-	// retryCount is counted only for an announcement.
-	retryCount int
+	retryCount    int
 	// silentRetryCount counts the retry intervals since link.frameCount became lastFrameCount.
 	silentRetryCount int
 	lastFrameCount   uint64
