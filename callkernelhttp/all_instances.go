@@ -32,6 +32,7 @@ func (e instanceError) Unwrap() error { return e.error }
 
 type methodOnAllRoute struct {
 	name         string
+	types        payloadTypes
 	submit       submitFunc[[]callkernel.InstanceCall]
 	readResponse responseReader
 }
@@ -49,7 +50,7 @@ func ExposeMethodOnAll[Req, Resp any](method *callkernel.Method[Req, Resp]) Rout
 		}
 		return method.SubmitAll(ctx, node, key, request, options...)
 	}
-	return &methodOnAllRoute{name: method.String(), submit: submit, readResponse: newResponseReader(method)}
+	return &methodOnAllRoute{name: method.String(), types: getPayloadTypes[Req, Resp](), submit: submit, readResponse: newResponseReader(method)}
 }
 
 // callList is the JSON form of the calls to every instance.
@@ -105,8 +106,9 @@ func (l *callList) addCall(added instanceCall) {
 }
 
 type queryOnAllRoute struct {
-	name string
-	run  func(ctx context.Context, node *callkernel.Node, body *requestBody, start *cursor, timeout time.Duration) (queryPage, error)
+	name  string
+	types payloadTypes
+	run   func(ctx context.Context, node *callkernel.Node, body *requestBody, start *cursor, timeout time.Duration) (queryPage, error)
 }
 
 func (r *queryOnAllRoute) addTo(h *handler) error {
@@ -146,7 +148,7 @@ func ExposeQueryOnAll[Req, Resp any](query *callkernel.Query[Req, Resp], nextPag
 		}
 		return fetchPage(ctx, pager)
 	}
-	return &queryOnAllRoute{name: query.String(), run: run}
+	return &queryOnAllRoute{name: query.String(), types: getPayloadTypes[Req, Resp](), run: run}
 }
 
 func fetchPage[Req, Resp any](ctx context.Context, pager *paging.Pager[Req, Resp]) (queryPage, error) {

@@ -5,8 +5,11 @@ import (
 	"crypto/sha256"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
+
+	"github.com/google/jsonschema-go/jsonschema"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -41,6 +44,9 @@ type Options struct {
 	// TrustedOrigins lists the other origins, such as "https://console.example.com", whose pages may use the handler with the
 	// cookies and certificates of their browser. With Clients or Tokens, a page of any origin may send its token.
 	TrustedOrigins []string
+	// Schemas replaces the schemas of types in the OpenAPI document, such as that of an enumeration or of a type with a MarshalJSON method.
+	// It changes no request's validation.
+	Schemas map[reflect.Type]*jsonschema.Schema
 }
 
 var errUnauthenticated = callkernel.NewError("unauthenticated", "the request has no valid credentials")

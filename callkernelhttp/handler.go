@@ -21,23 +21,32 @@ type handler struct {
 	// methodsOnAll and queriesOnAll address every instance.
 	methodsOnAll map[string]*methodOnAllRoute
 	queriesOnAll map[string]*queryOnAllRoute
+	openAPI      []byte
 }
 
-// NewHandler returns a handler for the paths /calls/ and /queries/. It serves only what routes expose, and hides the calls
-// of other methods and other clients. A body is bounded by NodeConfig.MaxPayloadBytes.
-func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.Handler, error) {
-	authenticate, err := options.buildAuthenticator()
-	origins, originErr := options.buildOriginPolicy()
-	err = errors.Join(err, originErr)
+// newRouteTable returns a handler that has only its routes.
+func newRouteTable(routes []Route) (_ *handler, err error) {
 	h := &handler{
-		node: node, bodies: newBodyLimiter(int64(cmp.Or(node.Config().MaxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes))),
 		methods: map[string]*methodRoute{}, signals: map[string]*signalRoute{}, queries: map[string]*queryRoute{},
 		methodsOnAll: map[string]*methodOnAllRoute{}, queriesOnAll: map[string]*queryOnAllRoute{},
 	}
 	for _, route := range routes {
 		err = errors.Join(err, route.addTo(h))
 	}
-	if err != nil {
+	return h, err
+}
+
+// NewHandler returns a handler for the paths /calls/, /queries/ and /openapi.json. It serves only what routes expose, and hides the calls
+// of other methods and other clients. A body is bounded by NodeConfig.MaxPayloadBytes.
+func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.Handler, error) {
+	authenticate, err := options.buildAuthenticator()
+	origins, originErr := options.buildOriginPolicy()
+	h, routeErr := newRouteTable(routes)
+	if err = errors.Join(err, originErr, routeErr); err != nil {
+		return nil, err
+	}
+	h.node, h.bodies = node, newBodyLimiter(int64(cmp.Or(node.Config().MaxPayloadBytes, base.NewDefaultLimits().MaxPayloadBytes)))
+	if h.openAPI, err = h.marshalOpenAPI(options); err != nil {
 		return nil, err
 	}
 	mux := http.NewServeMux()
@@ -50,6 +59,7 @@ func NewHandler(node *callkernel.Node, options Options, routes ...Route) (http.H
 		"POST /queries/{name}":            h.serveQuery,
 		"POST /calls/{method}/all":        h.serveSubmitAll,
 		"POST /queries/{name}/all":        h.serveQueryOnAll,
+		"GET /openapi.json":               h.serveOpenAPI,
 	} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {

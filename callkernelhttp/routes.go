@@ -2,6 +2,7 @@ package callkernelhttp
 
 import (
 	"context"
+	"reflect"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -24,6 +25,7 @@ type submitFunc[Submitted any] func(ctx context.Context, node *callkernel.Node, 
 
 type methodRoute struct {
 	name         string
+	types        payloadTypes
 	submit       submitFunc[callkernel.CallID]
 	readResponse responseReader
 }
@@ -53,7 +55,7 @@ func (r *methodRoute) addTo(h *handler) error { return addRoute(h.methods, "meth
 // it to an instance that lacks its rows. It is nil for a method without one.
 func ExposeMethod[Req, Resp any](method *callkernel.Method[Req, Resp], getRoutingKey func(Req) string) Route {
 	return &methodRoute{
-		name: method.String(),
+		name: method.String(), types: getPayloadTypes[Req, Resp](),
 		submit: func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options callOptions) (callkernel.CallID, error) {
 			request, err := decodeBody[Req](ctx, body)
 			if err != nil {
@@ -69,8 +71,9 @@ func ExposeMethod[Req, Resp any](method *callkernel.Method[Req, Resp], getRoutin
 }
 
 type signalRoute struct {
-	name   string
-	submit func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body *requestBody) error
+	name        string
+	payloadType reflect.Type
+	submit      func(ctx context.Context, node *callkernel.Node, id callkernel.CallID, key string, body *requestBody) error
 }
 
 func (r *signalRoute) addTo(h *handler) error { return addRoute(h.signals, "signal", r.name, r) }
@@ -84,12 +87,13 @@ func ExposeSignal[T any](signal *callkernel.Signal[T]) Route {
 		}
 		return signal.Submit(ctx, node, id, key, payload)
 	}
-	return &signalRoute{name: signal.Name(), submit: submit}
+	return &signalRoute{name: signal.Name(), payloadType: reflect.TypeFor[T](), submit: submit}
 }
 
 type queryRoute struct {
-	name string
-	run  func(ctx context.Context, node *callkernel.Node, body *requestBody) (any, error)
+	name  string
+	types payloadTypes
+	run   func(ctx context.Context, node *callkernel.Node, body *requestBody) (any, error)
 }
 
 func (r *queryRoute) addTo(h *handler) error {
@@ -101,7 +105,7 @@ func (r *queryRoute) addTo(h *handler) error {
 
 // ExposeQuery lets clients run query, at the owner of the key that getRoutingKey derives from a request.
 func ExposeQuery[Req, Resp any](query *callkernel.Query[Req, Resp], getRoutingKey func(Req) string) Route {
-	route := &queryRoute{name: query.String()}
+	route := &queryRoute{name: query.String(), types: getPayloadTypes[Req, Resp]()}
 	if getRoutingKey != nil {
 		route.run = func(ctx context.Context, node *callkernel.Node, body *requestBody) (any, error) {
 			request, err := decodeBody[Req](ctx, body)
