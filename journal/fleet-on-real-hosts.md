@@ -27,3 +27,14 @@ and 0.42% from the partition of 10 s, half of them after its end. The first node
 
 A lost zone makes 200 takeovers at once, on hosts that also take half as much load again. One machine has the cores for a tenth of that fleet, with a tenth of the peers per instance, and the handshakes with those
 peers were most of the 10.8 s. Do standby links and the takeover's priority bring it to 3 s? That needs the target's own 100 two-core hosts, for one run of 130 s in which a zone is partitioned for 30 s.
+
+## Second result
+
+f3c9f04b had 0 violations and 0 unfinished calls of 3,852,319, and a p99 of 3.2 s. The partition took up to 0.9 s to reach all hosts. 161 of 203 instances had a new leader within 3 s,
+but the slowest served its waiting calls after **47 s**. These hosts were poor: a tenth had over 29% of their time stolen, and one saturated two cores with six followers that ran no instance.
+The health score had moved that host's instances away before the load, but it was the only other voter of ten instances, which had every wait over 13 s. Those of 5 to 12 s had a voter on a host with 40% stolen.
+
+## Third question
+
+Since then, a restarted service starts its instances on their own nodes, short backlogs are not paced, and callers search less. Does that remove the third of the slow calls that the target needs?
+The same 100 one-core hosts answer it with one run with faults, and its floor.
