@@ -25,3 +25,5 @@ A queue has levels by priority, each a ring of flows. A new flow joins at the ba
 The flow without options is embedded, and keeps the earlier order.
 
 Runs that wait for a further permit precede new runs of their flow. With the usual share of one in four for the backlog, a workflow of ten steps would start 25 runs a second and finish 8.
+
+At first any fresh task opened the spare concurrency slots to the whole queue. The large tenant, whose turn came first, then took the only one. Each level now has a second ring, of the flows that may take them.

@@ -42,6 +42,7 @@ A request costs 1.8 messages with one busy instance, and 4.8 when all 16 are sat
   of `rate-limits`. They now wait for the commit, which costs a limited call one more.
 - **Charges were rounded up again at each load, and stored only every sixteenth of a period.** With a restart each minute, a limit of 100 an hour gave 100 requests in 10 hours. They are now loaded
   exactly, and stored at least every 10 s.
+- **A wait for a permit could end its attempt,** as a sleep does beyond 4,096 parked ones. A handler whose work before a `Do` outlasts its permit would then never reach that step. The wait now keeps its goroutine.
 
 ## Instances that change
 
@@ -50,4 +51,5 @@ have confirmed the list. The cost is that a listed service's first limit needs a
 
 ## Cost
 
-About 1,100 lines of product code. A method without a limit pays one length check per job.
+About 1,100 lines of product code. A method without a limit pays one length check per job. `BenchmarkCallsBesidePauses/0` (1,000 calls without options), five alternating runs
+without and with rate limits, priorities and their fields: 23.5 to 25.7 ms (median 24.3) and 22.8 to 26.8 ms (median 23.8); 42,500 to 44,300 and 43,100 to 44,400 allocations.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -73,4 +74,41 @@ func TestInvalidRateLimitsAreRefused(t *testing.T) {
 			require.ErrorContains(t, nodes[0].Kernel.Start(ctx), expected)
 		})
 	}
+}
+
+// A new attempt would repeat the work before its step, outlast its permit again, and so never reach the step.
+func TestAttemptKeepsItsGoroutineWhileItWaitsForAPermit(t *testing.T) {
+	_, caller, callee := newPair(t)
+	callee.Environment.AdjustLimits = func(limits *base.Limits) { limits.MaxParkedAttempts = 1 }
+	startNode(callee, handleLong(refund, sleepForHours), handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) (err error) {
+		for _, name := range []string{"first", "second"} {
+			if err == nil {
+				_, err = callkernel.Do(ctx, run, name, func(context.Context) (int, error) { return 0, nil })
+			}
+		}
+		return err
+	}, callkernel.WithRateLimit(20, time.Second)))
+	startNode(caller)
+	kerneltest.Call(caller, refund, 1)
+	kerneltest.WaitUntil(t, "a run sleeps", func() bool { return callee.QueryInt("SELECT count(*) FROM callkernel_steps") == 1 })
+	completeCall(t, caller, charge, 1)
+	require.Zero(t, callee.GetStats().Events["attempt_suspended"])
+}
+
+func TestFormatGateKeepsTheLimitAndDropsThePrecedence(t *testing.T) {
+	_, nodes := newCluster(t, "payments-1")
+	node, infos := nodes[0], make(chan callkernel.CallInfo, 1)
+	node.Config.KeepOldFormats = true
+	startNode(node, handleLong(charge, func(_ context.Context, run *callkernel.Run, _ int) error {
+		infos <- run.Info()
+		return nil
+	}, callkernel.WithRateLimit(1, time.Hour)))
+	completeCall(t, node, charge, 1, callkernel.WithPriority(1), callkernel.WithFairnessKey("tenant"))
+	info := receiveValue(t, infos)
+	require.Equal(t, []any{0, ""}, []any{info.Priority, info.FairnessKey})
+	require.False(t, node.GetStats().RateLimits[0].CanBorrow)
+	node.Config.KeepOldFormats = false
+	node.Restart()
+	waitUntilQueuedForPermit(t, node, kerneltest.Call(node, charge, 2))
+	require.Empty(t, infos)
 }

@@ -249,6 +249,7 @@ func (a *Attempt) TakePermit() *ratelimit.Permit { return a.newPermit.Swap(nil) 
 
 // AwaitPermit parks a until it has a further permit. a must have passed CheckAttempt.
 func (m *Machine) AwaitPermit(a *Attempt) {
+	a.WaitContext = DeadlineContext // A new attempt could outlast its permit before the same step again.
 	m.parkRun(a.run)
 	m.scheduleTask(&a.run.task)
 }

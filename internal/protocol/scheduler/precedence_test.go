@@ -76,3 +76,17 @@ func TestStartedRunsPrecedeNewOnes(t *testing.T) {
 	s.enqueueTasks(method, Attempt, LaneStarted, "12345")
 	require.Equal(t, "12345ab", s.startTasks())
 }
+
+func TestOnlyAFreshCallOfTheHighestPriorityOpensASpareSlot(t *testing.T) {
+	var s testScheduler
+	method := &Method[*testTask]{SlotLimit: spareSlotDivisor}
+	s.enqueueFlow(method, Attempt, wire.Precedence{FairnessKey: "bulk"}, "abcdefghi")
+	enqueueFresh := func(name string, precedence wire.Precedence) {
+		task := &testTask{name: name, method: method, class: Attempt}
+		s.Enqueue(&task.entry, task, method, Attempt, wire.LaneFresh, precedence)
+	}
+	enqueueFresh("low", wire.Precedence{Priority: -1})
+	require.Equal(t, "abcdefg", s.startTasks())
+	enqueueFresh("other", wire.Precedence{FairnessKey: "other"})
+	require.Equal(t, "other", s.startTasks())
+}

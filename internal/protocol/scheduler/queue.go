@@ -43,16 +43,18 @@ type queue[T any] struct {
 type level[T any] struct {
 	priority int
 	flows    list[*flow[T]]
+	// freshFlows has those with a task outside the backlog lane, which may take a spare slot.
+	freshFlows list[*flow[T]]
 }
 
 // flow holds the tasks that have one precedence. Any lane can use the share that the others leave.
 type flow[T any] struct {
 	precedence wire.Precedence
 	// level is nil while the flow has no task.
-	level         *level[T]
-	node          node[*flow[T]]
-	lanes         [laneCount]list[T]
-	selectedCount uint
+	level           *level[T]
+	node, freshNode node[*flow[T]]
+	lanes           [laneCount]list[T]
+	selectedCount   uint
 }
 
 func (q *queue[T]) countTasks() int {
@@ -77,10 +79,12 @@ func (q *queue[T]) add(entry *Entry[T], precedence wire.Precedence) {
 		}
 	}
 	if f.level == nil {
-		f.level, f.node.value = q.getLevel(f.precedence.Priority), f
+		f.level, f.node.value, f.freshNode.value = q.getLevel(f.precedence.Priority), f, f
 		f.level.flows.push(&f.node)
 	}
-	entry.flow = f
+	if entry.flow = f; entry.lane != wire.LaneBacklog && !f.hasFreshTask() {
+		f.level.freshFlows.push(&f.freshNode)
+	}
 	f.lanes[entry.lane].push(&entry.node)
 	q.laneLengths[entry.lane]++
 }
@@ -102,6 +106,9 @@ func (q *queue[T]) remove(entry *Entry[T]) {
 	f := entry.flow
 	f.lanes[entry.lane].remove(&entry.node)
 	q.laneLengths[entry.lane]--
+	if entry.lane != wire.LaneBacklog && !f.hasFreshTask() {
+		f.level.freshFlows.remove(&f.freshNode)
+	}
 	if entry.flow = nil; f.countTasks() > 0 {
 		return
 	}
@@ -114,16 +121,21 @@ func (q *queue[T]) remove(entry *Entry[T]) {
 	}
 }
 
-// selectTask returns the next task of the flow whose turn it is. q must have a task.
+// selectTask returns the next task of the flow whose turn it is. q must be runnable.
 func (q *queue[T]) selectTask() T {
 	flows := &q.levels[0].flows
-	f := flows.first.value
-	if flows.length > 1 {
-		flows.remove(&f.node)
-		flows.push(&f.node)
+	if q.class.needsSlot() && q.method.usedSlots >= q.method.getBacklogSlotLimit() && q.getPriority() <= 0 {
+		flows = &q.levels[0].freshFlows
 	}
-	return f.selectTask()
+	first := flows.first
+	if flows.length > 1 {
+		flows.remove(first)
+		flows.push(first)
+	}
+	return first.value.selectTask()
 }
+
+func (f *flow[T]) hasFreshTask() bool { return f.countTasks() > f.lanes[wire.LaneBacklog].length }
 
 func (f *flow[T]) countTasks() int {
 	return f.lanes[wire.LaneFresh].length + f.lanes[wire.LaneBacklog].length + f.lanes[LaneStarted].length
@@ -144,11 +156,14 @@ func (f *flow[T]) selectTask() T {
 
 // getSlotLimit returns how many of the method's slots the next task of q may fill. q must have a task.
 func (q *queue[T]) getSlotLimit() int {
-	limit := q.method.SlotLimit
-	if q.laneLengths[wire.LaneBacklog] < q.countTasks() || q.getPriority() > 0 {
-		return limit
+	if q.levels[0].freshFlows.length > 0 || q.getPriority() > 0 {
+		return q.method.SlotLimit
 	}
-	return limit - min(limit/spareSlotDivisor, maxSpareSlots)
+	return q.method.getBacklogSlotLimit()
+}
+
+func (m *Method[T]) getBacklogSlotLimit() int {
+	return m.SlotLimit - min(m.SlotLimit/spareSlotDivisor, maxSpareSlots)
 }
 
 // list is a doubly linked list. Unlike container/list it allocates nothing, since its owners embed the nodes.
