@@ -8,6 +8,6 @@
   The script then finished with one snapshot and no transfer in 4 of 4 runs, and once each with 24 and 56 rows of 1 MiB.
 - **Remains:** The fix is partial. At 4387ac1c and 27faf6d7, on a machine that also ran CI, the script failed in 3 of 4 runs, with 7 or 8 snapshots and 12 to 20 transfers of leadership.
   That was not traced. Its result varies, so CI runs only the slower case below.
-- **Later:** The window [follows the queueing delay](snapshot-piece-exceeds-timeouts.md). The script then passed once on four cores that were busy with other runs.
+- **Later:** The window [follows the queueing delay](snapshot-piece-exceeds-timeouts.md). The script then passed in 3 of 3 runs on four cores that were busy with other runs.
 - **Cost:** None measured. The receiver needs the fix, and links on which [one piece exceeds a timeout](snapshot-piece-exceeds-timeouts.md) still fail.
 - **Tests:** `TestSnapshotFinishesOnSlowLink`, seen failing without the fix, and `testdata/bugs/remaining/snapshot-restarts-on-slow-link`. The stalled leader has no test of its own.
