@@ -371,7 +371,7 @@ func TestPeerThatMissedTheRecoveryOfAnEmptyDatabaseFencesItAgain(t *testing.T) {
 	require.NoError(t, shopDirectory.SetLock(replacement))
 	waitForResult := s.submitFromShop(shop, "second key")
 	s.waitForReplicaProblem("ledger-0", "peer shop-1 knows", 1)
-	require.Empty(t, s.recoverInstance("ledger-0").UnreachablePeers)
+	require.Empty(t, s.recoverInstanceWithin("ledger-0", kerneltest.Timeout).UnreachablePeers)
 	require.NoError(t, waitForResult(kerneltest.Timeout))
 }
 

@@ -85,7 +85,13 @@ func (s *ledgerService) restoreFile(index int, instance string, content []byte) 
 	s.startNodes(index)
 }
 
-func (s *ledgerService) recoverInstance(instance string) (report callkernel.RecoveryReport) {
+func (s *ledgerService) recoverInstance(instance string) callkernel.RecoveryReport {
+	s.t.Helper()
+	return s.recoverInstanceWithin(instance, time.Second)
+}
+
+// recoverInstanceWithin waits at most peerTimeout for the peers.
+func (s *ledgerService) recoverInstanceWithin(instance string, peerTimeout time.Duration) (report callkernel.RecoveryReport) {
 	s.t.Helper()
 	s.waitUntil(instance+" is recovered", func() bool {
 		return slices.ContainsFunc(s.nodes, func(node *callkernel.Node) bool {
@@ -93,7 +99,7 @@ func (s *ledgerService) recoverInstance(instance string) (report callkernel.Reco
 				return false
 			}
 			var err error
-			report, err = node.RecoverInstance(s.ctx, instance, callkernel.RecoverOptions{Timeout: time.Second})
+			report, err = node.RecoverInstance(s.ctx, instance, callkernel.RecoverOptions{Timeout: peerTimeout})
 			return err == nil || callkernel.GetCode(err) == callkernel.CodeUnaccounted
 		})
 	})
