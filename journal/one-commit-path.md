@@ -46,6 +46,17 @@ The second sync [was rejected once](bugs/a23-damaged-wal-commit-is-dropped.md), 
 634 of 800 and 716 of 938 calls per second. Those three cases are expected failures and a known issue. With two syncs of 150 ms they pass.
 Doubling `budgetPerCommitWait` and `maxBatchSizeFactor` fixed the slow callee, but the slow caller then reached only 569 of 800 and 712 of 936.
 
+Later, six seeds showed where the rest goes. Cells are calls per second with syncs of 300 ms.
+
+| Attempt | Fresh calls of 800: slow callee | Slow caller | Backlog of 936: slow callee | Slow caller |
+|---|---|---|---|---|
+| None | 572 to 700 | 629 to 746 | 768 to 892 | 898 to 957 |
+| A callee with slow commits starts its window at a sixteenth of its batch. Kept | 719 to 868 | The same | 654 to 965 | The same |
+| That, up to three times the window's gain on long round trips, and half as many short batches | The same | 635 to 824 | 919 to 1,090 | 710 to 950 |
+
+The window of 64 calls needed three round trips of 2 s to open. A slow caller's still does, since the callee cannot see its commits. A slow callee's batches last 3 to 5 s, so a measurement of 12 s
+varies by a quarter with their phase: 1,090 exceeds the capacity, and is no gain. Shorter batches would spend more than a fifth of the time in their two syncs.
+
 The product gained about 600 lines and lost about 400: the writers of parity, the conversion of a running copy, and its background checkpoint. The readers of parity
 and of a single copy's WAL stay for the files of b445def9. `recover --database` still writes a replicated instance's backup without a log if the node has none, because
 that group cannot form while the other nodes are down.

@@ -78,7 +78,7 @@ func requireThroughputOnSlowPaths(t *testing.T, measuredDuration time.Duration, 
 
 func TestSlowPathsKeepThroughputOfFreshCalls(t *testing.T) {
 	const duration, interval = 12 * time.Second, 10 * time.Millisecond
-	requireThroughputOnSlowPaths(t, duration, []string{"slow callee sync"}, func(s *script) {
+	requireThroughputOnSlowPaths(t, duration, nil, func(s *script) {
 		for offset := time.Duration(0); offset < time.Second+adaptationDuration+duration; offset += interval {
 			plan := workload.Plan{Call: shortPlan.Call, Copies: 7, Token: s.Random().Uint64(), Observation: workload.ObserveNothing}
 			s.Controller().AfterFunc(offset, func() { s.caller.startPlan(plan, nil) })
