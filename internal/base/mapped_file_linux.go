@@ -36,9 +36,11 @@ var extensionZeros [extensionBytes]byte
 // returns the error. A read uses the mapping if its pages are in memory.
 type mappedFile struct {
 	systemFile
-	syncs *SyncTracker
+	descriptor int
+	syncs      *SyncTracker
 
-	mutex sync.Mutex
+	mutex       sync.Mutex
+	freezeProbe FreezeProbe
 	// mapping is nil if the file system or the kernel does not support it, and after Close.
 	mapping []byte
 	// The bytes from writableStart to writableEnd exist in the file, and were made writable at writableAt, after
@@ -58,8 +60,9 @@ func OpenMappedFile(path string, hooks FileHooks, syncs *SyncTracker) (File, err
 	if err != nil {
 		return nil, err
 	}
-	mapping, _ := unix.Mmap(int(file.Fd()), 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) // It is optional.
-	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, syncs: syncs, mapping: mapping}, path), nil
+	descriptor := int(file.Fd())
+	mapping, _ := unix.Mmap(descriptor, 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) // It is optional.
+	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, descriptor: descriptor, syncs: syncs, mapping: mapping}, path), nil
 }
 
 func (f *mappedFile) ReadAt(data []byte, offset int64) (int, error) {
@@ -107,6 +110,7 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 	if !isWritable && f.writeCount < minWriteCount {
 		return false
 	}
+	f.freezeProbe.WaitUntilWritable(f.descriptor)
 	if isWritten = (isWritable || f.makeWritable(offset, end)) && copyMapped(f.mapping[offset:end], data); !isWritten {
 		f.writableEnd, f.writeCount = 0, 0
 	}

@@ -93,7 +93,11 @@ func handleWrite(_ *libc.TLS, address, data uintptr, length int32, offset int64)
 
 func handleSync(_ *libc.TLS, address uintptr, _ int32) int32 {
 	f := findFile(address)
-	return f.conn.convertFileError(f.outer.Sync(), sqlite3.SQLITE_IOERR_FSYNC)
+	err := f.outer.Sync()
+	if f.conn.index.hasCheckpointLock { // The checkpoint stores its progress next.
+		f.conn.waitUntilIndexIsWritable()
+	}
+	return f.conn.convertFileError(err, sqlite3.SQLITE_IOERR_FSYNC)
 }
 
 func handleTruncate(_ *libc.TLS, address uintptr, size int64) int32 {

@@ -32,6 +32,11 @@ func (c *Conn) setPinLocks(lockType int16) error {
 		return unix.FcntlFlock(uintptr(descriptor), sqlite3.F_OFD_SETLK, &unix.Flock_t{Type: lockType, Start: offset, Len: length})
 	}
 	database := getPointer[sqlite3.TunixFile](c.database.address)
-	index := getPointer[sqlite3.TunixShmNode](getPointer[sqlite3.TunixShm](database.FpShm).FpShmNode)
-	return errors.Join(setLock(database.Fh, sharedLockOffset, sharedLockBytes), setLock(index.FhShm, indexLockOffset, 1))
+	return errors.Join(setLock(database.Fh, sharedLockOffset, sharedLockBytes), setLock(c.getIndexDescriptor(), indexLockOffset, 1))
+}
+
+// getIndexDescriptor requires the operating system's VFS and a mapped WAL index.
+func (c *Conn) getIndexDescriptor() int32 {
+	database := getPointer[sqlite3.TunixFile](c.database.address)
+	return getPointer[sqlite3.TunixShmNode](getPointer[sqlite3.TunixShm](database.FpShm).FpShmNode).FhShm
 }
