@@ -61,6 +61,10 @@ The product gained about 600 lines and lost about 400: the writers of parity, th
 and of a single copy's WAL stay for the files of b445def9. `recover --database` still writes a replicated instance's backup without a log if the node has none, because
 that group cannot form while the other nodes are down.
 
+That path was checked for a loss or a wrong report, and stays. It syncs its WAL before anything leaves, ends with a checkpoint, and refuses an unclosed replica without its log.
+It accepts no transaction of the application, and a commit of its own that is lost leaves the file fenced or behind its peers. In a temporary test, the disk failed for good at each of its 18 syncs.
+Each run returned the right report or an error, after which a repetition listed the lost effect. If the last commit had been written, a repetition with `--force` listed it among the earlier ones.
+
 ## What failed on the way
 
 - The prototype broke 48 tests, and about 30 had one cause. They rolled back only the database file, which the log now brings up to date.
