@@ -103,7 +103,8 @@ type Result[Req, Resp any] struct {
 	Request Req
 	// Instance is the callee that [Method.CallAll], [WithInstance] or [WithSameInstanceAs] has selected, or empty.
 	Instance string
-	// IsRequestExpired says that Request is zero, because Config.Retention has ended and only an idempotency key keeps the call.
+	// IsRequestExpired says that Request is zero, because Config.Retention has ended and only an idempotency key keeps the call,
+	// or because the call was purged.
 	IsRequestExpired bool
 	// Response is set in StateDone.
 	Response Resp
@@ -139,13 +140,16 @@ func (m *Method[Req, Resp]) decodeResponse(call *engine.Call) (response Resp, er
 	if call.State != StateDone {
 		return response, copyError(call.Error)
 	}
+	if call.IsPurged {
+		return response, base.Errorf(CodeExpired, "call %s is done, but its response was purged", call.ID)
+	}
 	return decodePayload[Resp](m.options.codec, "response", call.Response.Data)
 }
 
 func (m *Method[Req, Resp]) decodeResult(call *engine.Call) (result Result[Req, Resp], err error) {
-	result.CallID, result.State, result.IsRequestExpired = call.ID, call.State, call.IsSummary
+	result.CallID, result.State, result.IsRequestExpired = call.ID, call.State, call.IsSummary || call.IsPurged
 	result.Instance = call.GetOptions().Instance
-	if !call.IsSummary {
+	if !result.IsRequestExpired {
 		if result.Request, err = decodePayload[Req](m.options.codec, "request", call.Request.Data); err != nil {
 			return result, err
 		}

@@ -108,6 +108,9 @@ func (s *session) hasDelayedStartReport() bool {
 }
 
 func buildStatus(r *record.RunRecord) wire.Status {
+	if r.IsPurged && r.State == base.StateDone { // Only a recovery asks for it. Without the response, the call must stay in doubt.
+		return wire.Status{Sequence: r.Sequence, CallID: r.CallID, RunID: r.ID, Counter: r.Counter, State: base.StateRunning, Attempt: r.Attempt}
+	}
 	return wire.Status{
 		Sequence: r.Sequence, CallID: r.CallID, RunID: r.ID, Counter: r.Counter, State: r.State,
 		Attempt: r.Attempt, CancelNumber: r.CancelNumber, Rejected: r.Rejected,

@@ -87,7 +87,7 @@ func (m *Machine) compareWithFirstCall(draft *Draft, request *CallRequest, first
 	if err != nil {
 		return err
 	}
-	if stored.IsSummary && slices.ContainsFunc(request.Fingerprints, func(fingerprint uint64) bool {
+	if (stored.IsSummary || stored.IsPurged) && slices.ContainsFunc(request.Fingerprints, func(fingerprint uint64) bool {
 		return request.bindFingerprint(fingerprint) == stored.Options.Fingerprint
 	}) {
 		return nil

@@ -77,6 +77,8 @@ func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request Redri
 	switch {
 	case !failed.IsFailure() || failed.Method.IsTimer():
 		return "it is " + failed.State.String() + ", and only a failed call can be"
+	case failed.IsPurged:
+		return "its request was purged"
 	case !failed.IsIndependent():
 		return "it is a child call; re-drive its parent"
 	case failed.ResultPending && !request.IsInResultHook:

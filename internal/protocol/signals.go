@@ -59,7 +59,7 @@ func (m *Machine) DraftSignal(draft *Draft, request *SignalRequest) error {
 	err := m.draftNewSignal(draft, request)
 	if err == nil {
 		// With the call's id, the key's expiry would delete the call.
-		draft.addKey(key, record.KeyRecord{Digest: digest, SignalPayload: string(request.Payload)})
+		draft.addKey(key, record.KeyRecord{Digest: digest, SignalPayload: string(request.Payload), SignalCall: request.Call.Counter})
 	}
 	return err
 }

@@ -82,6 +82,8 @@ type CallOptions struct {
 	// RoutingKey, IdempotencyKey and Labels are in the search index. A re-drive has those of the failed call.
 	RoutingKey, IdempotencyKey string
 	Labels                     map[string]string
+	// LabelHashes replaces the labels of a summary and of a purged call, so that a purge finds them. It needs Format8.
+	LabelHashes []uint64
 	// Redrives is the failed call that this one repeats. Origin is the call under whose id a callee keeps the steps of that
 	// call, or zero if the handler is to run from its start.
 	Redrives, Origin base.CallID
@@ -169,6 +171,8 @@ type CallRecord struct {
 	// IsSummary says that the retention of the call has ended, and only its idempotency key keeps it. It has no request, no
 	// keys, and no label but ClientLabel.
 	IsSummary bool
+	// IsPurged says that Purge has removed the payloads.
+	IsPurged bool
 }
 
 // GetOptions returns the call's options.

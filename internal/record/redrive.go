@@ -104,7 +104,7 @@ func (c *CallRecord) MayBeReplaced() bool {
 // AwaitsRedrive reports whether the call has failed, has no re-drive yet, and is neither a step of a parent nor an expired compensation.
 func (c *CallRecord) AwaitsRedrive() bool {
 	isExpiredCompensation := c.State == base.StateCancelled && !c.GetOptions().Compensates.IsZero()
-	return c.IsFailure() && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && c.IsIndependent() && !isExpiredCompensation
+	return c.IsFailure() && c.RedrivenAs.IsZero() && !c.Method.IsTimer() && c.IsIndependent() && !isExpiredCompensation && !c.IsPurged
 }
 
 // IsIndependent reports whether no re-drive of a parent can repeat the call.

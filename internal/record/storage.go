@@ -118,6 +118,8 @@ type KeyRecord struct {
 	Digest [sha256.Size]byte
 	// SignalPayload is set in the key of a signal, which is itself deleted on delivery. It is stored after Digest, in the same column.
 	SignalPayload string
+	// SignalCall is the call of that signal, through which a purge finds the key. From Format8 on, it is stored in the column epoch.
+	SignalCall base.RecordID
 }
 
 // KeyDigestBytes is the part of KeyRecord.Digest that is compared.

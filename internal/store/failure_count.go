@@ -43,7 +43,7 @@ func (r Reader) ListFailedCompensations() (ids []base.CallID, _ error) {
 		CROSS JOIN callkernel_records AS stored ON stored.id = entry.call WHERE stored.closed_at >= ?`, func(row database.Row) error {
 		var call record.CallRecord
 		err := decodeBody(row.Bytes(0), &call, codeCall)
-		if call.IsFailure() && len(call.CancelRanges) == 0 {
+		if call.IsFailure() && len(call.CancelRanges) == 0 && !call.IsPurged {
 			ids = append(ids, call.ID)
 		}
 		return err

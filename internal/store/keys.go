@@ -28,9 +28,12 @@ var recordNeedsKey = fmt.Sprintf(`coalesce(
 	(SELECT closed_at IS NULL OR closed_at - %[1]d NOT BETWEEN 0 AND (SELECT gc_cursor FROM callkernel_meta) FROM callkernel_records WHERE id = call),
 	call > (SELECT tail_start FROM callkernel_meta) OR EXISTS (SELECT 1 FROM %[2]s WHERE id < call + ?3))`, keyedOffset, closedPacks)
 
+// callEpoch skips record.KeyRecord.SignalCall, which only a row with a SignalPayload after its 32 bytes of digest has.
+const callEpoch = `iif(length(digest) > 32, 0, epoch)`
+
 // LoadKey implements record.Storage.
 func (s *Store) LoadKey(key string) (record record.KeyRecord, found bool) {
-	const selectKey = `SELECT epoch, call, digest FROM `
+	const selectKey = `SELECT ` + callEpoch + `, call, digest FROM `
 	scan := func(row database.Row) {
 		record.CallID, found = base.CallID{Epoch: base.Epoch(row.Int(0)), Counter: base.RecordID(row.Int(1))}, true
 		content := row.Bytes(2)
@@ -60,7 +63,7 @@ func (s *Store) HasKeysExcept(isExcluded func(base.CallID) bool) bool {
 		return true
 	}
 	var ids []base.CallID
-	s.query(`SELECT epoch, call FROM callkernel_keys`, func(row database.Row) {
+	s.query(`SELECT `+callEpoch+`, call FROM callkernel_keys`, func(row database.Row) {
 		ids = append(ids, base.CallID{Epoch: base.Epoch(row.Int(0)), Counter: base.RecordID(row.Int(1))})
 	})
 	return s.Err() != nil || slices.ContainsFunc(ids, func(id base.CallID) bool { return !isExcluded(id) })
@@ -76,6 +79,9 @@ func (s *Store) SaveKey(key string, first record.KeyRecord, now base.WallTime) {
 		if name = shortName; first.SignalPayload == "" {
 			content = content[:record.KeyDigestBytes]
 		}
+	}
+	if first.SignalPayload != "" && s.state.formatVersion >= record.Format8 {
+		first.CallID.Epoch = base.Epoch(first.SignalCall)
 	}
 	s.exec(`INSERT INTO callkernel_key_log VALUES (?, ?, ?, ?, ?, ?, ?)`,
 		entry.id, entry.hash, int64(expiresAt), int64(first.CallID.Epoch), int64(first.CallID.Counter), content, name)

@@ -36,6 +36,9 @@ func (s *Store) summarizeKeyedCalls(args []any) {
 		case closedAt > s.state.horizon.lastCommit:
 			s.exec(insertExpiry, int64(closedAt), int64(stored.id))
 		default:
+			if s.state.formatVersion >= record.Format8 {
+				call.Options.ReplaceLabelsWithHashes()
+			}
 			s.saveSummary(&call)
 			s.exec(`DELETE FROM callkernel_records WHERE id = ?`, int64(stored.id))
 		}
@@ -78,9 +81,12 @@ func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 	hasClient := client != ""
 	hasRareFields := call.Progress != "" || options.Instance != "" || call.Error != nil || call.CancelCount != 0 || call.IsCancelRequested()
 	hasRecoveredBinding := call.RecoveredBinding != record.Binding{}
-	hasFieldHashes := len(options.FieldHashes) > 0
-	if c.Flags(&hasClient, &hasRareFields, &hasRecoveredBinding, &hasFieldHashes); hasClient {
+	hasFieldHashes, hasLabelHashes := len(options.FieldHashes) > 0, len(options.LabelHashes) > 0
+	if c.Flags(&hasClient, &hasRareFields, &hasRecoveredBinding, &hasFieldHashes, &hasLabelHashes, &call.IsPurged); hasClient {
 		binenc.String(c, &client)
+	}
+	if hasLabelHashes {
+		binenc.Slice(c, &options.LabelHashes, binenc.Fixed64)
 	}
 	if hasFieldHashes {
 		c.Bytes(&options.FieldHashes)
@@ -102,6 +108,7 @@ func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 		call.IsSummary, call.Phase, call.FinishedAt = true, record.PhaseFinished, call.CreatedAt+duration
 		call.Options = &record.CallOptions{
 			HasIdempotencyKey: true, Fingerprint: options.Fingerprint, FieldHashes: options.FieldHashes, Instance: options.Instance,
+			LabelHashes: options.LabelHashes,
 		}
 		if hasClient {
 			call.Options.Labels = map[string]string{record.ClientLabel: client}

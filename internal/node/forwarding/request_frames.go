@@ -264,7 +264,7 @@ type responseSuffix struct {
 	instance             string
 	lacksKey             bool
 	// A node of wire version 5 omits the remaining fields.
-	isApplicationError, isUnconfirmed bool
+	isApplicationError, isUnconfirmed, isPurged bool
 }
 
 func (s *responseSuffix) codeFields(c *binenc.Coder) {
@@ -280,7 +280,7 @@ func (s *responseSuffix) codeFields(c *binenc.Coder) {
 	binenc.String(c, &s.instance)
 	c.Bool(&s.lacksKey)
 	if !c.IsDecoding() || len(c.Buffer()) > 0 {
-		c.Flags(&s.isApplicationError, &s.isUnconfirmed)
+		c.Flags(&s.isApplicationError, &s.isUnconfirmed, &s.isPurged)
 	}
 }
 
@@ -292,7 +292,7 @@ func (r *response) encode(id uint64) []byte {
 	sent, encoder, suffix := *r, binenc.NewEncoder(nil), responseSuffix{client: r.call.GetClient()}
 	suffix.redrives, suffix.redrivenAs, suffix.clock = r.call.GetOptions().Redrives, r.call.RedrivenAs, r.clock
 	suffix.instance, suffix.lacksKey, suffix.isApplicationError = r.instance, r.lacksKey, r.isApplicationError
-	suffix.isUnconfirmed = r.call.IsUnconfirmed
+	suffix.isUnconfirmed, suffix.isPurged = r.call.IsUnconfirmed, r.call.IsPurged
 	sent.codeFields(&encoder, &id, &failure)
 	if conflict, isConflict := errors.AsType[*protocol.KeyConflictError](r.err); isConflict {
 		suffix.firstPayload, suffix.firstFieldHashes = conflict.FirstPayload, conflict.FirstFieldHashes
@@ -310,6 +310,7 @@ func decodeResponse(frame []byte) (id uint64, answer response, err error) {
 	answer.call.Response.Data = envelope.Join(answer.call.Response.Data, suffix.responseHeader)
 	answer.call.Options = &record.CallOptions{Labels: map[string]string{record.ClientLabel: suffix.client}, Redrives: suffix.redrives}
 	answer.call.RedrivenAs, answer.call.IsUnconfirmed, answer.clock = suffix.redrivenAs, suffix.isUnconfirmed, suffix.clock
+	answer.call.IsPurged = suffix.isPurged
 	answer.instance, answer.lacksKey, answer.isApplicationError = suffix.instance, suffix.lacksKey, suffix.isApplicationError
 	if failure != nil {
 		if answer.err = failure; failure.Code == base.CodeIdempotencyConflict && !suffix.isApplicationError {
