@@ -51,11 +51,9 @@ func newSerialNodeService(t *testing.T, nodeCount int, service callkernel.Servic
 		})
 	}
 	t.Cleanup(func() {
-		ended, cancel := context.WithCancel(context.WithoutCancel(ctx))
-		cancel()
 		for _, node := range s.nodes {
 			if node != nil && node.Err() == nil {
-				assert.NoError(t, node.ShutdownForRestart(ended))
+				kerneltest.ShutDownAtOnce(t, node.ShutdownForRestart)
 			}
 		}
 	})

@@ -91,4 +91,7 @@ func TestPairGainsThirdNodeInColdStart(t *testing.T) {
 	require.NoError(t, directory.ReplaceWithServices([]callkernel.Service{service}, entries...))
 	s.startAllNodes()
 	require.Equal(t, 2, s.chargeAmount(2, "after", 7))
+	s.waitUntil("payments-2 votes", func() bool {
+		return slices.ContainsFunc(s.nodes[2].GetStats().Replicas, func(replica callkernel.ReplicaStats) bool { return replica.Copies == 3 })
+	})
 }

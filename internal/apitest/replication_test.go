@@ -18,6 +18,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
 // openService is a nodeService whose processes call Open.
@@ -32,11 +33,9 @@ func newOpenService(t *testing.T, service callkernel.Service) *openService {
 	s := &openService{nodeService: newNodeService(t, 3, service), kernels: make([]*callkernel.Kernel, 3)}
 	s.nodes = nil
 	t.Cleanup(func() {
-		ended, cancel := context.WithCancel(t.Context())
-		cancel()
 		for _, k := range s.kernels {
 			if k != nil {
-				assert.NoError(t, k.Shutdown(ended))
+				kerneltest.ShutDownAtOnce(t, k.Shutdown)
 			}
 		}
 	})

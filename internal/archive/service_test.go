@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	_ "modernc.org/sqlite"
 
@@ -103,11 +102,9 @@ func (s *testService) startNodes() {
 }
 
 func (s *testService) stopNodes() {
-	ended, cancel := context.WithCancel(context.WithoutCancel(s.ctx))
-	cancel()
 	for _, node := range s.nodes {
 		if node != nil && node.Err() == nil {
-			assert.NoError(s.t, node.ShutdownForRestart(ended))
+			kerneltest.ShutDownAtOnce(s.t, node.ShutdownForRestart)
 		}
 	}
 }
