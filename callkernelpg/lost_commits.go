@@ -36,7 +36,7 @@ func (r *relay) synchronizeCursors(ctx context.Context, stored cursor) error {
 }
 
 // replaceCursor puts each call in doubt that the kernel lacks, but that may have been sent. That is any which a batch has had, and after
-// a rollback of PostgreSQL any other too. It cancels each call that the kernel has open again after its result was delivered.
+// a rollback of PostgreSQL any other too. The recovery decides the calls that the kernel still has.
 func (r *relay) replaceCursor(ctx context.Context, stored cursor) error {
 	var knownIDs string
 	if err := r.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
@@ -54,10 +54,7 @@ func (r *relay) replaceCursor(ctx context.Context, stored cursor) error {
 		doubtful AS (
 			UPDATE callkernel_calls c SET state = 'in_doubt', error_code = $8, error_message = $9 FROM previous
 			WHERE service = $1 AND state = 'pending' AND NOT EXISTS (SELECT FROM known WHERE id = c.id) AND NOT EXISTS (SELECT FROM unsent WHERE id = c.id)
-			RETURNING id),
-		cancels AS (
-			INSERT INTO callkernel_outbox (service, id)
-			SELECT service, id FROM known JOIN callkernel_calls USING (id), previous WHERE state IN ('done', 'failed', 'cancelled'))
+			RETURNING id)
 		UPDATE callkernel_relays SET incarnation = $4, batch = $5, positions = '{}' FROM previous WHERE service = $1
 		RETURNING (SELECT count(*) FROM doubtful), `+requireSync,
 		r.store.service, stored.incarnation, stored.batch, r.committed.incarnation, r.committed.batch, knownIDs, isRolledBack,
