@@ -10,7 +10,10 @@ import (
 )
 
 // placeholderData stands for a stored part in Raft, whose flow control needs only its length.
-var placeholderData = append([]byte{isLarge | isReference}, make([]byte, maxPartBytes)...)
+var placeholderData = append(placeholderArray[:0], isLarge|isReference)[:len(placeholderArray)]
+
+// placeholderArray is static and untouched after its first byte. On the heap it would add twice its size to each process.
+var placeholderArray [1 + maxPartBytes]byte
 
 // insertPlaceholders replaces the references among entries.
 func insertPlaceholders(entries []*raftpb.Entry) []*raftpb.Entry {
