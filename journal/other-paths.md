@@ -94,3 +94,22 @@ tries it first. Counting commas and brackets replaces the measuring scan where t
 | Floats | 82; 70 | 34 |
 
 My first version sped up only the letters, and not even those much: the request's type had one float field, which sent the whole type to `encoding/json`. Maps, `any`, arrays and embedded structs still do.
+
+## Fourth pass: a survey of shapes
+
+One program timed about 70 operations through Go, HTTP and the CLI, with three replicas in one process on five shared cores. Each had a small and a large input, and where possible a reference that does the same work.
+None was superlinear. Steps, sleeps and signals take one commit each, a row of a scan 1.6 µs, a listed call 29 µs, and `sql --csv` 2.5 µs per row. The CLI starts in 11 ms, and `status` takes 18.
+
+| Gap, worst first | Before | After | Change |
+|---|---|---|---|
+| 10,000 children, against 39 µs per call of one `Update`; µs each | 1,571 | 62 | [`CallChildren`](child-batches.md) |
+| `cancel` with 1,000 ids, against 94 µs per call with a filter; µs each | 2,542; 2,066 | 605 | 16 lookups at once. The runs before also competed with the start of 20,000 calls, which overstates the gain |
+| An echo of 900 KB over HTTP, whose type has a map and an embedded struct; ms | 186; 193; 152 | 131; 125; 140 | The one-pass decoder takes string-keyed maps and embedded structs |
+| The same in Go, against 63 ms without those two fields | 115; 100; 97 | 101; 87; 102 | The same. It is within the noise |
+| A query's response of 900 KB over HTTP; ms | 40; 33; 34 | 25; 23; 34 | It is not compacted a second time |
+
+**Tried and removed:** a submission over HTTP first waited for the response, and only then read the status, which saves two requests and two read rounds. With 200 clients that took 248; 231; 235 µs of CPU
+against 257; 265; 267 at the owner, but 339; 364; 311 against 305; 353; 326 at another node, and a lone request was no faster. It takes 3.4 ms where `SubmitAndWait` takes 1.9, since its `revision` needs the caller's final commit.
+
+**What remains.** A `map[string]any` of 900 KB takes 163 ms, as it still goes through `encoding/json` twice. Echoes of 64 KiB and 4 MiB take 3.7 and 180 ms of CPU, the latter 1.8 times its roofline. In their profiles, copies are
+17 to 21% but none exceeds 2.5, page faults 6 to 8%, and AES 7 to 10%. The booking was not profiled again.

@@ -35,6 +35,18 @@ With one copy, three simultaneous pairs of 3 s on a shared machine took 79; 74; 
 **It was removed.** The gain lies within the parent's range, the cost to a service's reads was unmeasured, and it wrote a field that SQLite does not document,
 after probing the cache's layout behind a fault handler. An update of SQLite could change that field's meaning without a compile error.
 
+## The second version
+
+The same rule now uses only documented interfaces. After each commit, `Maintain` reads SQLite's miss counter, and sets `PRAGMA cache_size` when the target crosses a power of two, from 1 MiB up to `CacheBytes`.
+`PRAGMA cache_spill` keeps the size from which a transaction spills. A large commit raises the target to its own size, so that the next one reuses its pages, and a migration gets the whole cache.
+
+| Simultaneous pairs on tmpfs: µs of CPU per call, peak RSS in MiB | Before | After |
+|---|---|---|
+| `dense --instances 2` | 78, 241; 78, 244 | 75, 221; 77, 215 |
+| `capacity --instances 12 --rate-factor 9` | 377, 102; 353, 103 | 377, 92; 359, 93 |
+
+So it is kept for its memory. **The cost:** the first transaction that reads much runs with the small cache, and its sorts spill sooner. In one run, 20,000 updates of random rows in 10 MB took 4.1 µs each; the earlier code was not measured on that.
+
 ## What did not help
 
 A busy writer waited until every submitter that it had woken had begun to run, instead of yielding once. I expected their next transactions to join the batch, for

@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// urgentRotationFactor times Limits.RotationBytes is the size of the file from which nothing delays a rotation.
-const urgentRotationFactor = 16
+// These multiples of Limits.RotationBytes are sizes of the file. From the first on, a rotation does not wait for nextRotationAt, since
+// the file's entries also stay in memory (journal/peak-memory.md). From the second on, nothing delays it.
+const earlyRotationFactor, urgentRotationFactor = 8, 16
 
 // isRotationDue reports whether the next batch should begin the other file. A rotation syncs every database and overwrites
 // the older file, so it waits for nextRotationAt, and for the followers that lack entries of that file.
@@ -18,7 +19,8 @@ func (n *Node) isRotationDue() bool {
 	if !log.isCheckpointed || log.current.beginsFile || size < max(rotationBytes, file.firstBatchBytes+file.firstBatchBytes/2) {
 		return false
 	}
-	return size >= rotationBytes*urgentRotationFactor || n.clock >= log.nextRotationAt && !slices.ContainsFunc(n.groups, (*group).retainsOlderFile)
+	isDue := n.clock >= log.nextRotationAt || size >= rotationBytes*earlyRotationFactor
+	return size >= rotationBytes*urgentRotationFactor || isDue && !slices.ContainsFunc(n.groups, (*group).retainsOlderFile)
 }
 
 // retainsOlderFile reports whether a member may lack entries that only the older file has. After a restart without
