@@ -24,7 +24,9 @@ func TestSubmitCarriesEveryFieldOfItsCall(t *testing.T) {
 		Submitter: base.CallID{Epoch: 9, Counter: 10}, Instance: "trucks.2", Precedence: wire.Precedence{Priority: -2, FairnessKey: "tenant"},
 	}}
 	for field, value := range reflect.ValueOf(sent.call).Fields() {
-		isLocal := slices.Contains([]string{"AllowsAnyInstance", "TimeoutExcludesQueue", "HasPriority", "submitTime", "hasSubmitTime"}, field.Name)
+		isLocal := slices.Contains([]string{
+			"AllowsAnyInstance", "TimeoutExcludesQueue", "HasPriority", "submitTime", "hasSubmitTime", "IgnoresBacklogLimit",
+		}, field.Name)
 		require.Equal(t, isLocal, value.IsZero(), "the sample must set field %s", field.Name)
 	}
 	for _, instance := range []string{sent.call.Instance, ""} {
