@@ -38,6 +38,9 @@ type Config struct {
 	// as soon as all nodes of the service run this release, which for a single node is its first start. Fixes that need a new stored
 	// field wait until no node has the setting. It has no effect once the formats have risen.
 	KeepOldFormats bool
+	// SecureDelete overwrites deleted content in the database, the service's own rows too, and removes it from the WAL and the replication
+	// log within 3 minutes. Set it on every node of a service. It has no effect on what was deleted before.
+	SecureDelete bool
 	// Archive copies every commit to a directory or a bucket. Default: none.
 	Archive *ArchiveConfig
 
@@ -164,6 +167,9 @@ func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) 
 		overrideLimit(&limits.CacheBytes, c.CacheBytes, "CacheBytes"),
 		c.Archive.overrideLimits(&limits.Archive),
 	)
+	if c.SecureDelete {
+		limits.Replication.ErasureInterval = base.DefaultErasureInterval
+	}
 	if limits.SendsCallTags = c.Archive != nil; environment.AdjustLimits != nil {
 		environment.AdjustLimits(&limits)
 	}

@@ -53,6 +53,7 @@ type NodeConfig struct {
 	Insecure                bool
 	Development             bool
 	KeepOldFormats          bool
+	SecureDelete            bool
 	Archive                 *ArchiveConfig
 	Logger                  *slog.Logger
 	Interceptor             Interceptor
@@ -76,7 +77,7 @@ func (c NodeConfig) getKernelConfig() Config {
 		FailureRetention: c.FailureRetention, FailureRetentionBytes: c.FailureRetentionBytes,
 		MaxPayloadBytes: c.MaxPayloadBytes, MaxBacklogCalls: c.MaxBacklogCalls, RejectionTimeout: c.RejectionTimeout,
 		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes, Development: c.Development, KeepOldFormats: c.KeepOldFormats,
-		Archive: c.Archive,
+		Archive: c.Archive, SecureDelete: c.SecureDelete,
 	}
 }
 

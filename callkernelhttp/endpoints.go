@@ -40,7 +40,7 @@ type call struct {
 	// Stopped is set in the answer to a cancel, once the call, or its latest re-drive, is final.
 	Stopped  *bool           `json:"stopped,omitempty"`
 	Response json.RawMessage `json:"response,omitempty"`
-	// ResponseError replaces a Response that JSON cannot represent.
+	// ResponseError replaces a Response that JSON cannot represent, or that was purged.
 	ResponseError *base.Error `json:"response_error,omitempty"`
 	Error         *base.Error `json:"error,omitempty"`
 }
@@ -101,7 +101,10 @@ func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (c
 	response, err := runWithTimeout(ctx, func(ctx context.Context) (any, error) {
 		return h.findResponseReader(status.Method)(ctx, h.node, status.CallID)
 	})
-	if err != nil {
+	if base.GetCode(err) == base.CodeExpired {
+		described.ResponseError = &base.Error{Code: base.CodeExpired, Message: "the call is done, but its response is no longer stored"}
+		return described, nil
+	} else if err != nil {
 		return described, callReadError{err, status.CallID}
 	}
 	if described.Response, err = jsoncodec.MarshalOutput(response); err != nil {

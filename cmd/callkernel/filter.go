@@ -47,21 +47,30 @@ func (f *filterFlags) registerConditionFlags(command *cobra.Command) {
 }
 
 // buildFilter selects timers only by their name or as in doubt, since they are old and open by design.
+// parseLabels returns nil for no arguments of --label.
+func parseLabels(arguments []string) (labels map[string]string, _ error) {
+	for _, argument := range arguments {
+		name, value, hasValue := strings.Cut(argument, "=")
+		if _, isRepeated := labels[name]; !hasValue || isRepeated {
+			return nil, newExitError(exitUsage, "--label %q is not NAME=VALUE with a name of its own", argument)
+		}
+		if labels == nil {
+			labels = map[string]string{}
+		}
+		labels[name] = value
+	}
+	return labels, nil
+}
+
 func (f *filterFlags) buildFilter(c *cli) (adminapi.Filter, error) {
 	filter := f.filter
 	filter.ErrorCodes, filter.ExcludedErrorCodes = parseCodes(f.errorCodes), parseCodes(f.excludedErrorCodes)
 	if err := c.rejectServiceAsPeer(filter.Peer); err != nil {
 		return filter, err
 	}
-	for _, label := range f.labels {
-		name, value, hasValue := strings.Cut(label, "=")
-		if _, isRepeated := filter.Labels[name]; !hasValue || isRepeated {
-			return filter, newExitError(exitUsage, "--label %q is not NAME=VALUE with a name of its own", label)
-		}
-		if filter.Labels == nil {
-			filter.Labels = map[string]string{}
-		}
-		filter.Labels[name] = value
+	var err error
+	if filter.Labels, err = parseLabels(f.labels); err != nil {
+		return filter, err
 	}
 	for _, name := range f.stateNames {
 		states, err := parseStates(name)

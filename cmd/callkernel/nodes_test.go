@@ -44,7 +44,8 @@ type nodeDeployment struct {
 	// register, if set, adds to the handler of chargeMethod.
 	register func(*callkernel.Kernel)
 	// adjustments change the configuration of each node.
-	adjustments []func(*callkernel.NodeConfig)
+	adjustments  []func(*callkernel.NodeConfig)
+	adjustLimits func(*base.Limits)
 }
 
 // startListedNodes starts nodes that the directory lists, with the one instance payments.0.
@@ -125,7 +126,7 @@ func (d *nodeDeployment) startNode(index int, config callkernel.NodeConfig) {
 		d.networks[index] = network
 		return network
 	}}
-	environment.ReportedDatabaseFormat = base.GetEnvironment(ctx).ReportedDatabaseFormat
+	environment.ReportedDatabaseFormat, environment.AdjustLimits = base.GetEnvironment(ctx).ReportedDatabaseFormat, d.adjustLimits
 	for _, adjust := range d.adjustments {
 		adjust(&config)
 	}

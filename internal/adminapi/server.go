@@ -118,6 +118,7 @@ func (s Server) NewHandler() http.Handler {
 		pauseRoute:                serveChange(s, Controller.Pause),
 		resumeRoute:               serveChange(s, Controller.Resume),
 		terminateRoute:            serveChange(s, Controller.TerminateRun),
+		purgeRoute:                serveChange(s, Controller.Purge),
 		redriveRoute:              serveChange(s, Controller.RedriveCalls),
 		drainRoute:                serveChange(s, Controller.Drain),
 		retryRoute:                serveChange(s, Controller.RetryHooks),

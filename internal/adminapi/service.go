@@ -36,6 +36,7 @@ type Controller interface {
 	Pause(ctx context.Context, request PauseRequest) (base.Pause, error)
 	Resume(ctx context.Context, request ResumeRequest) (ResumeResult, error)
 	TerminateRun(ctx context.Context, request TerminateRequest) (TerminateResult, error)
+	Purge(ctx context.Context, request PurgeRequest) (PurgeResult, error)
 	RedriveCalls(ctx context.Context, request RedriveRequest) ([]RedriveResult, error)
 	Drain(ctx context.Context, request DrainRequest) (DrainResult, error)
 	RetryHooks(ctx context.Context, _ struct{}) (RetryResult, error)

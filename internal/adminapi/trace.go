@@ -200,6 +200,8 @@ func (t *Trace) diagnoseCall() string {
 		return fmt.Sprintf("%s has ended it as %s, but %s lacks the result: %s", run.Instance, run.State, call.Instance, call.Waiting)
 	case run != nil && run.Waiting != "":
 		return run.Waiting
+	case cmp.Or(call, run).Purged:
+		return t.State.String() + ", and purged: its payloads and steps are erased"
 	}
 	return t.diagnoseOutcome()
 }

@@ -17,6 +17,8 @@ const (
 	// which a longer file is truncated. Below it the file is reused, since overwriting syncs faster
 	// than appending.
 	walLimitFactor = 4
+	// truncationRetryDelay follows a blocked checkpoint with Options.SecureDelete.
+	truncationRetryDelay = 10 * time.Second
 )
 
 // ErrCheckpoint is in the chain of a checkpoint's fatal error, which leaves no commit in doubt.
@@ -39,6 +41,9 @@ type checkpointer struct {
 	wake                        func()
 	isRequested, shouldTruncate atomic.Bool
 	thresholdFrames             int
+	// alwaysTruncates keeps old frames from staying behind the end of the WAL.
+	alwaysTruncates bool
+	isRetryPending  atomic.Bool
 
 	// walFrames is the WAL's length. It is compared with dueFrames for the next attempt, and with
 	// pauseFrames for the next pause of Views.
@@ -51,7 +56,11 @@ type checkpointer struct {
 // start checkpoints what an earlier process has left in the WAL.
 func (c *checkpointer) start(pageBytes int64) error {
 	c.resetSchedule()
-	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", c.getLimitBytes(pageBytes))); err != nil {
+	limitBytes := c.getLimitBytes(pageBytes)
+	if c.alwaysTruncates {
+		limitBytes = 0
+	}
+	if err := c.conn.exec(fmt.Sprintf("PRAGMA journal_size_limit = %d", limitBytes)); err != nil {
 		return err
 	}
 	if err := c.rewriteWAL(); err != nil {
@@ -121,8 +130,8 @@ func (c *checkpointer) maintain() error {
 
 // checkpoint makes one attempt on the writer and schedules the next. It returns only fatal errors.
 func (c *checkpointer) checkpoint() error {
-	mode := sqlite.RestartWAL
-	if c.shouldTruncate.Swap(false) {
+	mode, wasTruncationRequested := sqlite.RestartWAL, c.shouldTruncate.Swap(false)
+	if wasTruncationRequested || c.alwaysTruncates {
 		mode = sqlite.TruncateWAL
 	}
 	wasDrained := c.readers.isDrained() // A View that ends during the attempt can still block it.
@@ -146,8 +155,14 @@ func (c *checkpointer) checkpoint() error {
 		c.conn.ResetCheckpointProgress()
 		return fmt.Errorf("%w: %w", ErrCheckpoint, err)
 	}
-	if err != nil && mode == sqlite.TruncateWAL && c.replica != nil {
+	if err != nil && wasTruncationRequested && c.replica != nil {
 		c.replica.noteBlockedCheckpoint()
+	}
+	if err != nil && c.alwaysTruncates && !c.isRetryPending.Swap(true) { // An idle writer would not notice the end of the reader.
+		c.files.scheduler.AfterFunc(truncationRetryDelay, func() {
+			c.isRetryPending.Store(false)
+			c.requestTruncation()
+		})
 	}
 	return nil
 }

@@ -33,7 +33,8 @@ func (n *Node) rotateLog() {
 	log.fileIndex, log.sequence = 1-log.fileIndex, log.sequence+1
 	// Nodes with equal load would otherwise rotate at the same time, and saturate a disk or cores that they share.
 	log.nextRotationAt = n.clock + n.limits.RotationInterval + time.Duration(n.random.Int64N(int64(n.limits.RotationInterval)))
-	log.isCheckpointed, log.next.beginsFile = false, true
+	log.isCheckpointed, log.next.beginsFile, log.next.erasesFile = false, true, n.limits.ErasureInterval > 0
+	log.rotatedAt, log.rotationsSinceEntry = n.clock, log.rotationsSinceEntry+1
 	n.logHeader()
 	for _, g := range n.groups {
 		if g.isLogged {

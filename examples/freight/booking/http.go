@@ -65,7 +65,7 @@ func callOwner[Req any](
 	if validateName("id", id) != nil {
 		return Booking{}, ErrNotFound
 	}
-	return method.SubmitAndWait(ctx, node, key, request, callkernel.WithRoutingKey(id))
+	return method.SubmitAndWait(ctx, node, key, request, callkernel.WithRoutingKey(id), callkernel.WithLabel("booking", id))
 }
 
 func queryOwner(ctx context.Context, node *callkernel.Node, id string) (Booking, error) {

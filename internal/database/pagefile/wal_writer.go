@@ -80,6 +80,9 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 	case walHeaderBytes:
 		w.nextOffset = walHeaderBytes
 	case w.pageBytes:
+		if w.layer.canClearPage(w.pageNumbers[index]) {
+			clearUnallocatedSpace(buffered)
+		}
 		stampFramePage(w.pageNumbers[index], buffered)
 		w.layer.Expected.Frames.setChecksum(index, getShortChecksum(buffered))
 	}

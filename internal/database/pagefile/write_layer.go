@@ -28,6 +28,8 @@ type WriteLayer struct {
 	WriteChecksumFile func(write func(base.File) error)
 	// FailsOnFullDisk keeps a replicated commit from waiting for space.
 	FailsOnFullDisk bool
+	// ClearsUnallocatedSpace must not be set with auto_vacuum.
+	ClearsUnallocatedSpace bool
 	// Sleep waits for space on the disk.
 	Sleep func(time.Duration)
 

@@ -11,7 +11,7 @@ import (
 var mutations = slices.Concat(
 	faultMutations, lostDiskMutations, deployMutations, signalMutations, groupMutations, machineMutations, failoverMutations,
 	redriveMutations, holdMutations, lostWriteMutations, rolloutMutations, lockMutations, earlyResultMutations, archiveMutations,
-	controlMutations, callbackMutations, rateLimitMutations,
+	erasureMutations, controlMutations, callbackMutations, rateLimitMutations,
 )
 
 // getScenarioName returns the scenario that must detect m.
@@ -45,6 +45,9 @@ func (m mutation) getScenarioName() string {
 	}
 	if slices.Contains(callbackMutations, m) {
 		return "callbacks"
+	}
+	if slices.Contains(erasureMutations, m) {
+		return "erasure"
 	}
 	if slices.Contains(holdMutations, m) {
 		return "holds"

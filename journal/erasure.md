@@ -1,0 +1,32 @@
+# A purge rewrites closed records in place
+
+## Problem
+
+In a model-written adoption study, a deleted customer's address remained in 24 files of three services. Failed calls keep their payloads for seven days, and `secure_delete` was denied.
+
+## Decision
+
+| Question | Choice | Alternatives, by analysis |
+|---|---|---|
+| What stays | The record without anything that the application supplied, in the same row or pack and with the same expiry | Deleting it lets its key make a second call, and hides it from a recovery. Saving it through the machine restarts its retention and leaves the old pack |
+| Finding runs and children | A scan of each instance per level, in snapshots. The caller's record names the run, also after that has expired | An index, or labels on children, would slow every call, and would change what `cancel --label` selects |
+| Repetition | Labels become 64-bit hashes, in summaries too | Without them, a purge that missed an instance could not be completed |
+| Who follows the calls | The command | A protocol message needs a durable retry, and cannot tell the operator when it is complete |
+| The error of `Wait` | `expired`, which callers already must not take for a failure | A new code would be mistaken for one by existing code |
+| An unacknowledged run | It is busy. The caller's purge sends its delayed acks | Waiting for the ack took up to 15 s |
+| A purged run in a recovery | It is listed as open, so its call stays in doubt | As done, it would give the caller an empty response. Unlisted, it would hide the effect |
+| The log | With `SecureDelete`, a rotation empties its file, and an idle node rotates twice more, a minute apart | Rotating only after a purge misses the service's own `DELETE`, and needs a message to followers |
+
+## What the tests found
+
+- SQLite's `secure_delete` is not enough. A page that is rebalanced keeps the moved cells in its unallocated space, so the WAL writer clears that. `TestSecureDeleteLeavesNoCopy` fails without it.
+- The simulator found a WAL that kept the data for ever, because a long `View` had blocked its truncation and the instance was then idle. A blocked checkpoint is now repeated.
+
+## Cost and evidence
+
+Without the option, only a summary with labels changes, by 8 bytes for each. On shared cores, 10,000 calls with GC took 545 to 655 ms without `SecureDelete`, and 584 to 590 ms with it.
+A purge of 100 among 100,000 calls, in two levels, took 1.3 to 2.5 s. The `erasure` scenario passes 500 seeds, and detects its four mutations within 36.
+With the option forced on, `faults`, `lost-machines`, `lost-writes`, `archive` and `redrive` passed 40 seeds each.
+
+In the freight example, with three replicas and killed leaders, a booking's card was in 13 files. The purge took 0.3 s, and after 119 s only the three replicas of the service's own row had it.
+The first try missed the call `booking.create`, which had no label. So the example's API now labels its submissions.
