@@ -42,6 +42,7 @@ Frames of calls and statuses cause a third of the wake-ups. I moved their socket
 | At each batch | 450 | 343 | 91 |
 
 With several processors, each reader that the poll resumes wakes a thread, which costs what the saved wake-up did. At 2,500 calls a second and 16 ms, the p99 was 59 to 63 ms against 70, within the noise. Rejected.
+Commit 2d13c3d1 has the prototype as a patch, since it no longer applied. [Reading on the writer itself](scheduler-overhead.md#attempts) gained more, but not enough.
 
 ## Postponing the writer's alarm
 
