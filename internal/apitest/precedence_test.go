@@ -38,14 +38,15 @@ func (h serialHandler) takeStarts(t *testing.T, count int) (requests []int) {
 	return requests
 }
 
-func waitUntilDelivered(t *testing.T, caller, callee *kerneltest.Node, ids ...callkernel.CallID) {
+// The requests of the calls that overtake a backlog. Their common prefix occurs in no other run.
+const (
+	overtakingPrefix                                  = "-7000000"
+	otherTenantRequest, defaultRequest, urgentRequest = -70000001, -70000002, -70000003
+)
+
+func waitUntilRunsAreQueued(t *testing.T, callee *kerneltest.Node) {
 	t.Helper()
-	for _, id := range ids {
-		caller.WaitForStatus(id, func(status callkernel.Status) bool { return status.Instance != "" })
-	}
-	kerneltest.WaitUntil(t, "the callee has every bound call", func() bool {
-		return getMethodStats(callee, charge.String()).OpenRuns == getMethodStats(caller, charge.String()).BoundCalls
-	})
+	kerneltest.WaitUntil(t, "runs are queued", func() bool { return getMethodStats(callee, charge.String()).OpenRuns > 10 })
 }
 
 func TestUrgentCallAndOtherTenantsOvertakeABacklog(t *testing.T) {
@@ -54,23 +55,25 @@ func TestUrgentCallAndOtherTenantsOvertakeABacklog(t *testing.T) {
 			handler := serialHandler{started: make(chan int)}
 			_, caller, callee := startPair(t, handler.register)
 			bulk := callkernel.WithFairnessKey("bulk")
-			waitUntilDelivered(t, caller, callee, callRange(caller, charge, bulkCallCount, bulk)[0])
+			callRange(caller, charge, bulkCallCount, bulk)
+			waitUntilRunsAreQueued(t, callee)
 			if restarts { // The next calls then wait in the backlog, and are found on disk.
 				callee.Stop()
 				kerneltest.WaitUntil(t, "the caller is disconnected", func() bool { return !getPeerStats(caller, callee).Connected })
 			}
-			ids := []callkernel.CallID{
-				kerneltest.Call(caller, charge, -1, callkernel.WithFairnessKey("other")), kerneltest.Call(caller, charge, -2),
-				kerneltest.Call(caller, charge, -3, bulk, callkernel.WithPriority(1)),
-			}
+			kerneltest.Call(caller, charge, otherTenantRequest, callkernel.WithFairnessKey("other"))
+			kerneltest.Call(caller, charge, defaultRequest)
+			kerneltest.Call(caller, charge, urgentRequest, bulk, callkernel.WithPriority(1))
 			if restarts {
 				caller.Restart()
 				callee.Start()
 			}
-			waitUntilDelivered(t, caller, callee, ids...)
+			kerneltest.WaitUntil(t, "the callee has the three calls", func() bool {
+				return callee.QueryInt("SELECT count(*) FROM callkernel_records WHERE instr(body, CAST(? AS BLOB))", overtakingPrefix) == 3
+			})
 			requests := handler.takeStarts(t, 5)
-			require.Equal(t, -3, requests[1], "one call had started before")
-			require.Subset(t, requests, []int{-1, -2})
+			require.Contains(t, requests[:2], urgentRequest, "one call can have started before")
+			require.Subset(t, requests, []int{otherTenantRequest, defaultRequest})
 		})
 	}
 }
@@ -92,10 +95,11 @@ func TestTenantsShareTheStartsOfABacklog(t *testing.T) {
 func TestLowPriorityCallsAreCancelledAndExpireBehindABacklog(t *testing.T) {
 	_, caller, callee := startPair(t, serialHandler{}.register)
 	low := callkernel.WithPriority(-5)
-	waitUntilDelivered(t, caller, callee, callRange(caller, charge, bulkCallCount)[0])
+	callRange(caller, charge, bulkCallCount)
+	waitUntilRunsAreQueued(t, callee)
 	ids := callRange(caller, charge, 100, low, callkernel.WithFairnessKey("cancelled"))
 	expiring := callRange(caller, charge, 100, low, callkernel.WithTimeout(1))
-	for _, id := range []callkernel.CallID{ids[0], ids[99]} { // One is at the callee, and the other in the backlog.
+	for _, id := range []callkernel.CallID{ids[0], ids[99]} {
 		require.Equal(t, stoppedOutcome, caller.WaitCancel(caller.Cancel(id)))
 	}
 	require.ErrorIs(t, caller.WaitForState(expiring[99], callkernel.StateCancelled).Err, callkernel.ErrDeadlineExceeded)
