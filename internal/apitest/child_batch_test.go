@@ -3,6 +3,7 @@ package apitest_test
 import (
 	"context"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -53,6 +54,23 @@ func TestCallChildrenSharesCommits(t *testing.T) {
 
 	startNode(callee, handleCharge)
 	requireDone(t, parent, book, id, 1)
+	require.ElementsMatch(t, makeRange(childCount), listEffects(t, callee, "charge"))
+}
+
+func TestCallChildrenSurvivesRollbacks(t *testing.T) {
+	const childCount = 5
+	_, parent, callee := newPair(t)
+	var batchCount atomic.Int64
+	parent.Environment.ShouldRollBack = func() bool { return batchCount.Add(1)%2 == 1 }
+	startNode(callee, handleCharge)
+	startNode(parent, handleLong(book, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		children, err := charge.CallChildren(ctx, run, buildChildCalls(childCount)...)
+		if assert.Len(t, children, childCount); err != nil {
+			return err
+		}
+		return waitForChildren(ctx, t, children)
+	}))
+	requireDone(t, parent, book, kerneltest.Call(parent, book, 1), 1)
 	require.ElementsMatch(t, makeRange(childCount), listEffects(t, callee, "charge"))
 }
 

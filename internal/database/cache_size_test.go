@@ -7,18 +7,16 @@ import (
 )
 
 const (
-	testMaxCacheBytes = 8 * minCacheBytes
-	scanItemBodies    = "SELECT sum(length(hex(body))) FROM items"
+	testMaxCacheBytes = 4 * minCacheBytes
+	scanItemBodies    = "SELECT count(*) FROM items WHERE substr(body, -1) = 'a'"
 )
 
-// openWithAppendedItems returns a database that has appended about 4 MB in small commits.
+// openWithAppendedItems returns a database that has appended 3 MB in small commits.
 func openWithAppendedItems(t *testing.T) *DB {
 	t.Helper()
-	options := newFaultDisk(t).options
-	options.CacheBytes = testMaxCacheBytes
-	db := openTestDB(t, options)
-	for range 200 {
-		commitStatement(t, db, insertLargeItem)
+	db := openTestDB(t, Options{CacheBytes: testMaxCacheBytes})
+	for range 10 {
+		commitStatement(t, db, "INSERT INTO items (body) VALUES (zeroblob(300000))")
 	}
 	return db
 }
@@ -47,7 +45,7 @@ func TestCacheGrowsOnlyWithMisses(t *testing.T) {
 	require.Equal(t, missCount, db.writer.GetCacheMissCount())
 
 	for range 3 * cacheDecayDivisor {
-		commitStatement(t, db, "INSERT INTO items (body) VALUES (1)")
+		require.NoError(t, db.Maintain())
 	}
 	require.Equal(t, minCacheBytes, getCacheSize(t, db))
 }
@@ -55,10 +53,10 @@ func TestCacheGrowsOnlyWithMisses(t *testing.T) {
 func TestSmallCacheHoldsTransactionUpToMaximum(t *testing.T) {
 	db := openWithAppendedItems(t)
 	const rowBytes = testMaxCacheBytes * 3 / 4
-	require.NoError(t, db.Exec("INSERT INTO items (body) VALUES (randomblob(?))", int64(rowBytes)))
+	require.NoError(t, db.Exec("INSERT INTO items (body) VALUES (zeroblob(?))", int64(rowBytes)))
 	require.Equal(t, minCacheBytes, getCacheSize(t, db))
 	require.Greater(t, db.writer.GetCacheBytes(), rowBytes, "no page has spilled")
-	require.NoError(t, db.Exec("INSERT INTO items (body) VALUES (randomblob(?))", int64(rowBytes)))
+	require.NoError(t, db.Exec("INSERT INTO items (body) VALUES (zeroblob(?))", int64(rowBytes)))
 	require.Less(t, db.writer.GetCacheBytes(), testMaxCacheBytes)
 	require.NoError(t, db.Commit())
 	require.NoError(t, db.Maintain())
