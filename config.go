@@ -80,7 +80,7 @@ type Config struct {
 	// ShutdownGracePeriod is how long [Kernel.Shutdown], or a planned move to another node, lets long handlers continue before it
 	// cancels their contexts. Default: 1 second.
 	ShutdownGracePeriod time.Duration
-	// CacheBytes is the size of the writer's page cache. Default: 16 MiB.
+	// CacheBytes bounds the writer's page cache, which grows with its misses. Default: 16 MiB.
 	CacheBytes int
 }
 
