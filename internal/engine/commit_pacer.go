@@ -21,6 +21,10 @@ const (
 	// host's other queues than for the interval, and the host's busiest process gets only the time that the others leave idle.
 	saturatedQueueingTime = 8 * time.Millisecond
 	saturatedGain         = 24
+	// That rule needs lasting queueing: a mean over saturationTimeConstant, in which a commit counts with at most maxSustainedSample.
+	// A slow second of the disk would otherwise multiply the latency of the next.
+	saturationTimeConstant = 3 * time.Second
+	maxSustainedSample     = 20 * time.Millisecond
 	// minQueueingTime is the shortest one that counts.
 	minQueueingTime = 200 * time.Microsecond
 	// The share of that interval which applies grows from 0 to 1 between these utilizations of the cores.
@@ -57,6 +61,8 @@ type commitPacer struct {
 	meanCommit    time.Duration
 	meanBatchSize float64
 	hitRate       float64
+	// sustainedQueueingTime is a slower one, of getQueueingTime.
+	sustainedQueueingTime time.Duration
 	// interval is the moving average of computeTarget until committedAt, the end of the latest commit.
 	interval, committedAt time.Duration
 	// nextBatchAt is the earliest start of the next batch that may write, or 0.
@@ -83,8 +89,10 @@ func (p *commitPacer) recordCommit(commit commitTiming) {
 	p.meanCommit += (duration - p.meanCommit) / smoothingFactor
 	p.meanBatchSize += (float64(commit.batchSize) - p.meanBatchSize) / smoothingFactor
 
-	weight := min(float64(commit.end-p.committedAt)/float64(intervalTimeConstant), 1)
-	p.interval += time.Duration(weight * float64(p.computeTarget(commit.end)-p.interval))
+	elapsed := commit.end - p.committedAt
+	sample := min(p.getQueueingTime(), maxSustainedSample)
+	p.sustainedQueueingTime = approachTarget(p.sustainedQueueingTime, sample, min(elapsed, intervalTimeConstant), saturationTimeConstant)
+	p.interval = approachTarget(p.interval, p.computeTarget(commit.end), elapsed, intervalTimeConstant)
 	p.committedAt, p.nextBatchAt = commit.end, 0
 	p.unheldCount++
 	isProbeDue := p.unheldCount >= probeCommitCount && commit.end >= p.nextProbeAt
@@ -93,16 +101,22 @@ func (p *commitPacer) recordCommit(commit commitTiming) {
 	}
 }
 
+func approachTarget(value, target, elapsed, timeConstant time.Duration) time.Duration {
+	return value + time.Duration(min(float64(elapsed)/float64(timeConstant), 1)*float64(target-value))
+}
+
+func (p *commitPacer) getQueueingTime() time.Duration { return p.meanCommit - 2*p.fastestCommit }
+
 // computeTarget returns the interval that the latest commits and the utilization call for.
 func (p *commitPacer) computeTarget(now time.Duration) time.Duration {
-	queueingTime := p.meanCommit - 2*p.fastestCommit
+	queueingTime := p.getQueueingTime()
 	if queueingTime < minQueueingTime { // The utilization is costly to read.
 		return 0
 	}
 	share := (p.getCPUUtilization(now) - minPacedUtilization) / (fullyPacedUtilization - minPacedUtilization)
 	interval := math.Sqrt(float64(queueingTime)*float64(intervalScale)) * smallBatchSize / max(p.meanBatchSize, smallBatchSize)
 	minInterval := minIntervalGain * queueingTime
-	saturatedInterval := min(minInterval+saturatedGain*(queueingTime-saturatedQueueingTime), p.maxHold)
+	saturatedInterval := min(minInterval+saturatedGain*(min(queueingTime, p.sustainedQueueingTime)-saturatedQueueingTime), p.maxHold)
 	interval = max(min(interval, float64(maxRegularInterval)), float64(minInterval), float64(saturatedInterval))
 	return time.Duration(min(max(share, 0), 1) * interval)
 }

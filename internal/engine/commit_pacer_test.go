@@ -125,3 +125,12 @@ func TestPacerProbesFastClosedLoopByTime(t *testing.T) {
 	}
 	assert.InDelta(t, probeCount, holdCount, 1)
 }
+
+func TestOneSlowSecondDoesNotSelectLongestInterval(t *testing.T) {
+	p := newUncontendedPacer(1)
+	runCommits(p, convergenceCount, contendedCommit, 1)
+	for end := p.committedAt + time.Second; p.committedAt < end; {
+		runCommits(p, 1, 15*time.Millisecond, 1)
+	}
+	assert.Less(t, p.interval, 40*time.Millisecond)
+}
