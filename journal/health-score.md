@@ -109,3 +109,22 @@ The score itself and the transfer's backoff are new. The product grew by about 7
 
 `TestOverloadCausesNoElectionAndNoDemotion` failed on 21 of 40 other seeds before any change: the baseline of a commit's duration drifted up so fast that nine minutes of overload counted as normal.
 Not decaying the estimate while a commit waits left 4 failures, and lengthened the timeouts of every busy node. Halving the drift left none.
+
+## Every detector and penalty, and what its removal breaks
+
+Each was switched off alone, and the simulator's tests of links, moves and slow nodes were run.
+
+| Mechanism | Without it |
+|---|---|
+| Missed heartbeats start the test of a link | `TestBrokenLinkBetweenBusyNodesOfOneServiceIsNoticedSoon` fails |
+| The backoff after a failed transfer | `TestFailedTransferIsRepeatedEverLessOften` fails |
+| The backoff after a regained leadership | `TestBrokenLinkShortensMoveBackoff` fails |
+| No move for 4 s after a silent leader | `TestInstanceStaysWithTheNodeThatReplacedItsSilentLeader` fails |
+| No move for up to 30 s under congestion | Only the test of that delay fails. It stays, since a move during a backlog repeats the handshakes |
+| A node that its own work saturates keeps its instances | `TestInstanceThatSaturatesItsNodeStays` fails |
+| No move just after the preferred node's exit | Nothing fails. **Removed:** a healthy leader hands over only to the first choice |
+| A long queue counts twice towards the verdict | Nothing fails. It stays for the real link of 200 kbit/s, which is already near its limit |
+| No broken link to a node that receives a snapshot | Nothing fails. It stays for the real link of 100 kbit/s, which I did not rerun |
+
+I did not switch off the election timeout, the stalled log, the hung kernel, the record's suspicion, the score with its probe, the balancer, the budget or the accept gate. Each is the only one for its fault.
+Against b445def9, four overload controllers and delays and two penalties went, and the score, the budget, the transfer's backoff, the accept gate and the takeover's priority came. **So their number has hardly fallen.**

@@ -34,3 +34,9 @@ few of its calls. And for 2 minutes after a CPU probe, only a long delay starts 
 ## Result
 
 One run of `fleet` without faults on 100 other hosts, with 14% idle time and half the steal: 9 moves against 51, and no broken link.
+
+With faults, one run had 134 moves for 69 failovers and a p99 of 4.9 s. A second, on hosts with 15% steal and up to 58%, had 200 for 70 and 13.4 s. About 75 of those were the balancer's, half of them in the first 35 s,
+and it took up to four instances off one host where fewer might have done. One host lost its instances three times: once all had left it was idle, so all returned together.
+Each node now waits for a random 8 to 120 s of idle time. That has only a test.
+
+**The p99 of 2 s is missed.** The outage alone makes 0.5% of the calls slower, and the 40 s after it and the partition each add as much. Those need CPU time that hosts with 10% idle time do not have.

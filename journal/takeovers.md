@@ -55,6 +55,9 @@ It has no follower, so every caller needs a handshake. Goodput in the simulated 
 
 Faster handshakes alone made it worse, since they took the writer's time too. The gate trades the last caller's wait for the goodput. A replicated node has no gate: its Raft links would queue behind callers.
 
+Later changes raised the worst 5 s of `reconnects-lower-goodput` to 76%. Its first whole second has 39%, because the start waits for 32 peers. One connection per 64 jobs passes it, but the last
+caller of `TestOverloadEndsWithinBounds` then connects after 40 s, against a limit of 24. With a burst of two as well it has 77%, and one per 128 jobs has 53%. So the gate is unchanged.
+
 A prototype also skipped the wait for objections. I kept that wait for the witnesses and the 32 latest peers, because the proof of a host misses a volume that has run elsewhere and was rolled back.
 
 ## Controllers that were removed
@@ -103,7 +106,15 @@ Ten services of six nodes, at 120 calls a second, one run each. The CPU time inc
 | 12 | 29 ms | 11.3 | 60 MiB | 14 ms | 0.08 s |
 | 64 | 65 ms | 19.6 | 106 MiB | 41 ms | 0.75 s |
 
-So the manual no longer advises many instances per node. The first run had a p99 of 10 s, against 87 and 274 ms, which I did not trace.
+The first run had a p99 of 10 s, against 87 and 274 ms, which I did not trace. Later, five services of six nodes at 600 calls a second, three runs each, with the CPU time of 8 s of steady load:
+
+| Instances per service | CPU per call, ms | Syncs per call | Peak RSS, MiB | p50, ms | p99, ms | Slowest failover, s |
+|---|---|---|---|---|---|---|
+| 6 | 2.9; 2.7; 2.2 | 6.5 | 50 | 2.3; 2.0; 1.8 | 6; 5; 4 | 0.04 |
+| 12 | 2.6; 2.7; 2.8 | 7.3 | 55 | 2.0; 2.2; 2.1 | 6; 10; 6 | 0.06 |
+| 64 | 6.3; 6.6; 6.2 | 13.4 | 112 | 10; 11; 9 | 100; 150; 176 | 0.83 |
+
+The last shape used about 4 of the 5 cores, which explains part of its latency. The manual advises at most two instances per node.
 
 ## `init` of 900 nodes
 

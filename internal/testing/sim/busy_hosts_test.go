@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,8 +60,41 @@ func TestInstanceReturnsToStarvedNodeOnlyOnceItsHostHasIdleTime(t *testing.T) {
 			return err
 		}
 		preferred.IdleShare = 0.5
-		f.callAllInstancesFor(20 * time.Second)
+		f.callAllInstancesFor(130 * time.Second)
 		return f.waitUntilRunningOn(preferred, 0)
+	})
+}
+
+// Three nodes that share no group stand for those of one host, which becomes idle for all of them at once.
+func TestStarvedNodesReturnOneAfterAnother(t *testing.T) {
+	runFleetScript(t, callkernel.Service{Name: "trucks"}, 15, func(f *fleet) error {
+		f.callAllInstancesFor(time.Second)
+		var starved []*machine
+		isNeighbor := map[string]bool{}
+		for _, m := range f.machines {
+			if isNeighbor[m.Name] || len(starved) == 3 {
+				continue
+			}
+			for _, replica := range m.Process.Node.GetStats().Replicas {
+				for _, member := range replica.Members {
+					isNeighbor[member.Node] = true
+				}
+			}
+			starved, m.ProbeWait, m.TickDelay, m.IdleShare = append(starved, m), 2*time.Second, 30*time.Millisecond, 0
+		}
+		f.callAllInstancesFor(20 * time.Second)
+		for _, m := range starved {
+			m.ProbeWait, m.TickDelay = 0, 10*time.Millisecond
+		}
+		f.callAllInstancesFor(50 * time.Second)
+		var holds []time.Duration
+		for _, m := range starved {
+			holds = append(holds, m.Process.Node.GetStats().Health.AvoidedFor)
+		}
+		if len(holds) < 2 || slices.Min(holds) == 0 || slices.Max(holds)-slices.Min(holds) < 2*time.Second {
+			return fmt.Errorf("the nodes would return after %v of idle time, expected distinct delays", holds)
+		}
+		return nil
 	})
 }
 
