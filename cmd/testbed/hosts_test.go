@@ -42,7 +42,8 @@ func startOnHosts(t *testing.T, file string, hostCount int, flags ...string) *mu
 		require.NoError(t, err)
 		t.Cleanup(release)
 		r := &multiHostRun{t: t, startAt: time.Now().Add(startDelay), hosts: make([]*testbedProcess, hostCount)}
-		r.args = append([]string{"run", file, "--json", "--hosts", strings.Join(addresses, ","), "--start-at", r.startAt.Format(time.RFC3339Nano)}, flags...)
+		r.args = []string{"run", file, "--json", "--hosts", strings.Join(addresses, ","), "--start-at", r.startAt.Format(time.RFC3339Nano)}
+		r.args = append(r.args, flags...)
 		for index := range hostCount {
 			r.directories = append(r.directories, t.TempDir())
 			r.startHost(index)
