@@ -38,3 +38,16 @@ The health score had moved that host's instances away before the load, but it wa
 
 Since then, a restarted service starts its instances on their own nodes, short backlogs are not paced, and callers search less. Does that remove the third of the slow calls that the target needs?
 The same 100 one-core hosts answer it with one run with faults, and its floor.
+
+## Third result
+
+71d2bb90, on hosts with 15% of their time stolen, and up to 54%. One run each, with 0 violations and 0 unfinished calls.
+
+| | The floor | No faults | Faults |
+|---|---|---|---|
+| p50; p99 of all calls, ms | 61; 647 | 217; 926 | 266; 13,369 |
+| CPU µs; syncs; packets per call | 622; 3.4 | 1,758; 0.82; 7.1 | 1,363; 0.60; 5.8 |
+| Moves; failovers | | 26 | 200; 70 |
+
+Without faults, the p99 is 1.43 times the floor's. With them, 2.5% of the calls took over 2 s, so the changes showed no gain on these slower hosts. The backlog of `customs` took 55 s to drain instead of 38,
+and the other instances on its hosts fell behind too. With 11% of a core idle, a host works off 30 s of missed calls of one of its six instances in about 35 s, by estimate, unless the calls become cheaper.
