@@ -37,7 +37,9 @@ var extensionZeros [extensionBytes]byte
 type mappedFile struct {
 	systemFile
 	descriptor int
-	syncs      *SyncTracker
+	// canFreeze is false on tmpfs.
+	canFreeze bool
+	syncs     *SyncTracker
 
 	mutex       sync.Mutex
 	freezeProbe FreezeProbe
@@ -62,7 +64,9 @@ func OpenMappedFile(path string, hooks FileHooks, syncs *SyncTracker) (File, err
 	}
 	descriptor := int(file.Fd())
 	mapping, _ := unix.Mmap(descriptor, 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) // It is optional.
-	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, descriptor: descriptor, syncs: syncs, mapping: mapping}, path), nil
+	var volume unix.Statfs_t
+	canFreeze := unix.Fstatfs(descriptor, &volume) != nil || volume.Type != unix.TMPFS_MAGIC
+	return hooks.WrapFile(&mappedFile{systemFile: systemFile{file}, descriptor: descriptor, canFreeze: canFreeze, syncs: syncs, mapping: mapping}, path), nil
 }
 
 func (f *mappedFile) ReadAt(data []byte, offset int64) (int, error) {
@@ -110,7 +114,10 @@ func (f *mappedFile) tryMappedWrite(data []byte, offset int64) (isWritten bool) 
 	if !isWritable && f.writeCount < minWriteCount {
 		return false
 	}
-	f.freezeProbe.WaitUntilWritable(f.descriptor)
+	// A freeze cleans every page, and only that protects one that was writable. This check wakes no thread, unlike the probe.
+	if f.canFreeze && (!isWritable || !rawio.IsDirty(f.descriptor, offset, end)) {
+		f.freezeProbe.WaitUntilWritable(f.descriptor)
+	}
 	if isWritten = (isWritable || f.makeWritable(offset, end)) && copyMapped(f.mapping[offset:end], data); !isWritten {
 		f.writableEnd, f.writeCount = 0, 0
 	}
