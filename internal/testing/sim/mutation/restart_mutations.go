@@ -16,7 +16,7 @@ func (m scriptedMutation) detectInTest(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return findFailingCheck(ctx, mutated, []string{"test", "-run", "^" + m.testName + "$", m.getTestDirectory()})
+	return findFailingCheck(ctx, mutated, []string{"test", "-vet=off", "-run", "^" + m.testName + "$", m.getTestDirectory()})
 }
 
 func (m scriptedMutation) getTestDirectory() string {
