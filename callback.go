@@ -7,6 +7,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/node"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -98,7 +99,7 @@ func (p *PendingCallback[T]) newCase(target *T, keepsOpen bool) Case {
 		return signalCase{err: base.Errorf(CodeInvalidArgument, "a callback among the cases of Select is nil")}
 	}
 	return signalCase{
-		name: record.FormatCallbackSignal(p.stepName), callback: &protocol.CallbackCase{StepName: p.stepName, KeepsOpen: keepsOpen},
+		name: record.FormatCallbackSignal(p.stepName), callback: &workflow.CallbackCase{StepName: p.stepName, KeepsOpen: keepsOpen},
 		decode: newCaseDecoder(p.declaration.codec, "callback "+p.declaration.name, target),
 	}
 }

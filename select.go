@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -14,7 +14,7 @@ const maxSelectCases = 1024
 
 // Case is one thing for which [Run.Select] waits: the result of [Signal.Receive], [PendingCallback.Receive] or [After], or a [*Child].
 type Case interface {
-	addToCases(cases *protocol.WaitCases) error
+	addToCases(cases *workflow.WaitCases) error
 	isSelected(selection *record.Selection) bool
 }
 
@@ -44,11 +44,11 @@ func (r *Run) Select(ctx context.Context, name string, cases ...Case) (index int
 	return index, nil
 }
 
-func collectCases(cases []Case) (*protocol.WaitCases, error) {
+func collectCases(cases []Case) (*workflow.WaitCases, error) {
 	if len(cases) == 0 || len(cases) > maxSelectCases {
 		return nil, base.Errorf(CodeInvalidArgument, "Select has %d cases; it needs 1 to %d", len(cases), maxSelectCases)
 	}
-	waitCases := new(protocol.WaitCases)
+	waitCases := new(workflow.WaitCases)
 	for index, selectable := range cases {
 		if selectable == nil {
 			return nil, base.Errorf(CodeInvalidArgument, "case %d of Select is nil", index)
@@ -66,7 +66,7 @@ func After(timeout time.Duration) Case { return timeoutCase(timeout) }
 
 type timeoutCase time.Duration
 
-func (c timeoutCase) addToCases(cases *protocol.WaitCases) error {
+func (c timeoutCase) addToCases(cases *workflow.WaitCases) error {
 	if cases.HasTimeout {
 		return base.Errorf(CodeInvalidArgument, "Select has more than one case of After")
 	}
@@ -79,12 +79,12 @@ func (timeoutCase) isSelected(selection *record.Selection) bool { return selecti
 // signalCase receives a signal, or the callback that is not nil.
 type signalCase struct {
 	name     string
-	callback *protocol.CallbackCase
+	callback *workflow.CallbackCase
 	err      error
 	decode   func(payload []byte) error
 }
 
-func (c signalCase) addToCases(cases *protocol.WaitCases) error {
+func (c signalCase) addToCases(cases *workflow.WaitCases) error {
 	if cases.Signals = append(cases.Signals, c.name); c.callback != nil {
 		cases.Callbacks = append(cases.Callbacks, *c.callback)
 	}
@@ -103,7 +103,7 @@ func newCaseDecoder[T any](codec Codec, subject string, target *T) func(payload 
 
 func (c signalCase) isSelected(selection *record.Selection) bool { return selection.Signal == c.name }
 
-func (c *Child[Resp]) addToCases(cases *protocol.WaitCases) error {
+func (c *Child[Resp]) addToCases(cases *workflow.WaitCases) error {
 	if c == nil {
 		return base.Errorf(CodeInvalidArgument, "a child among the cases of Select is nil")
 	}

@@ -8,7 +8,7 @@ Each of A1-A27, A29, A31, B1-B29, C1-C31 and D1-D24 has a Go test that was seen 
 
 The first two measure a test as it was added, and remove all fixes of a commit together. No method shows that each part of a fix has a test.
 
-One part was found without: `TestTakeoverOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed` (B18) passes if a child step does not take the time of its call. The second test of B18 covers that.
+One part was found without: `TestStepReuseOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed` (B18) passes if a child step does not take the time of its call. The second test of B18 covers that.
 The first test of C22 passes on the parent of 4c09e2cf, which already had a part of the fix. Its second test covers a run that has lost only some children.
 
 | Row | Test | How | Result |
@@ -88,8 +88,8 @@ The first test of C22 passes on the parent of 4c09e2cf, which already had a part
 | B15 | `TestBuildIsThatOfRunningExecutable` | Parent of fe214200 | Fails |
 | B16 | `TestRedriveAfterDeployKnowsFailedChild` | Parent of fe214200 | Fails |
 | B17 | `TestRedriveRefusesStepsOfEarlierRunFromBackup` | Parent of fe214200 | Fails |
-| B18 | `TestTakeoverOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed` | Mutation: An unknown order counts as no later effect | Fails |
-| B18 | `TestTakeoverOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes` | Mutation: `getPosition` ignores the child's `CreatedAt` | Fails |
+| B18 | `TestStepReuseOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed` | Mutation: An unknown order counts as no later effect | Fails |
+| B18 | `TestStepReuseOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes` | Mutation: `getPosition` ignores the child's `CreatedAt` | Fails |
 | B19 | `TestRedriveWaitsForCallThatResultHookOfCompensationMakes` | Parent of f93ffc29 | Fails |
 | B20 | `TestRedriveKeepsTimeoutThatPrecedesSignal` | Parent of fe214200 | Fails |
 | B21 | `TestCompensationsOvertakeRedriveThatHoldsTheirOrderingKey` | Parent of f93ffc29 | Fails |

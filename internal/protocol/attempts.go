@@ -10,7 +10,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/ratelimit"
 	"github.com/gulmarfreight/callkernel/internal/protocol/scheduler"
-	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
 )
 
 // The reasons for which an attempt stops being current. They wrap the error of its context.
@@ -40,6 +40,8 @@ const (
 
 // Attempt is one execution of a long handler or an abort hook, outside any transaction.
 type Attempt struct {
+	workflow.Recorder
+
 	// WaitContext belongs to the latest wait. The host sets it on the writer.
 	WaitContext WaitContext
 
@@ -49,15 +51,8 @@ type Attempt struct {
 	requestBytes, parkedBytes int
 	// cause is why the attempt stopped being current, if not for the usual reasons.
 	cause *base.Error
-	// build is the Step.Build of the attempt, and lastSequence the highest Step.Sequence of its run.
-	build, lastSequence uint64
-	// sleepStep is the latest Sleep.
-	sleepStep record.Step
-	// runningStep is the Do step whose function has not returned, or nil. The attempt's own task sets it.
-	runningStep atomic.Pointer[runningStep]
 	// newPermit is the permit of a rate limit until the attempt's own task takes it.
 	newPermit atomic.Pointer[ratelimit.Permit]
-	decisions decisionLog
 	waits     []*CallWait
 	// resumingWait has ended, and its goroutine waits for a concurrency slot.
 	resumingWait *CallWait

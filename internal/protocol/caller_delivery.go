@@ -169,7 +169,7 @@ func (m *Machine) sendCancel(c *call, s *session) {
 		d.resendCount = 0
 	}
 	m.send(s, &wire.Cancel{
-		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Number: decidingCancel, IsDeadline: c.CancelCode == base.CodeDeadlineExceeded,
+		Sequence: c.Sequence, CallID: c.ID, Method: c.Method, Number: record.DecidingCancel, IsDeadline: c.CancelCode == base.CodeDeadlineExceeded,
 		IsResumable: c.mayBeRepeatedByParent(),
 	})
 	d.sentOn, d.sentCancel, d.sentAt, d.canProveLoss = s, true, 0, false

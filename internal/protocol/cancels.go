@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
-
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -26,7 +25,7 @@ func (m *Machine) DraftCancelWithToken(draft *Draft, id base.CallID, token uint6
 		return base.CancelID{}, err
 	}
 	latest := &calls[len(calls)-1]
-	switch first := (base.CancelID{CallID: latest.ID, Number: decidingCancel, Token: token}); {
+	switch first := (base.CancelID{CallID: latest.ID, Number: record.DecidingCancel, Token: token}); {
 	case token == record.NoCancelToken:
 	case latest.Summarize().HasCancel(first):
 		return first, nil

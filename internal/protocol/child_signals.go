@@ -20,7 +20,7 @@ func (r *run) getFirstLostSignal() uint64 {
 	switch {
 	case !r.State.IsFinal() || r.State == base.StateDone:
 		return 0
-	case r.Attempt > 0 || r.Redrive != nil && !r.needsTakeover():
+	case r.Attempt > 0 || r.Redrive != nil && !r.needsStepReuse():
 		return r.SignalCount + 1
 	default:
 		return 1

@@ -8,11 +8,7 @@ import "github.com/gulmarfreight/callkernel/internal/record"
 
 // NoteAbandonedChild records that the latest step of a has ended a wait for the child step name without its result.
 func (m *Machine) NoteAbandonedChild(a *Attempt, name string) {
-	step, _ := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.ChildStep, Name: name})
-	if step.Sequence != 0 && step.FirstSequence == 0 {
-		step.FirstSequence = a.lastSequence
-		m.storage.SaveStep(a.run.ID, step)
-	}
+	a.RecordAbandonedChild(m.getSteps(a.run), name)
 }
 
 // KeepDeferredChild makes the outcome of the deferred child of the step name final for the run of a. Its FailureStep

@@ -85,7 +85,7 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 	if r.IsEvicted && r.isAwaitedByDrain {
 		m.tracer.addAwaitedRun(r.ID)
 	}
-	isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0 || r.needsTakeover()
+	isWaiting := len(listAwaitedChildren(&r.RunRecord)) > 0 || len(r.listCallWaits()) > 0 || r.needsStepReuse()
 	if !isWaiting || !m.tracer.VisitRun(r.ID, trace, m.now.Monotonic) {
 		return
 	}
@@ -95,12 +95,12 @@ func (m *Machine) traceRun(r *run, trace wire.Trace) {
 	} else {
 		m.traceRunForOrdering(r, trace)
 	}
-	if r.needsTakeover() && !r.State.IsFinal() {
+	if r.needsStepReuse() && !r.State.IsFinal() {
 		m.traceFailedRun(r, trace)
 	}
 }
 
-// traceFailedRun continues trace at what has to end before the re-drive r can take over the steps of its failed run.
+// traceFailedRun continues trace at what has to end before the re-drive r can inherit the steps of its failed run.
 func (m *Machine) traceFailedRun(r *run, trace wire.Trace) {
 	failed, found := m.storage.LoadFailedRun(r.FormatFailedRunKey(r.channel.Peer))
 	if !found {

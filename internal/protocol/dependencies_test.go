@@ -34,7 +34,7 @@ func TestDrainTraceSkipsBackoffOfOrderedChild(t *testing.T) {
 		_, err := m.DraftCall(&draft, request) // It holds the ordering key.
 		require.NoError(t, err)
 		m.ApplyDraft(&draft)
-		child, err = m.CallChild(attempt, record.Step{StepKey: cardKey}, request)
+		child, err = m.CallChild(attempt, record.Step{StepKey: record.StepKey{Kind: record.ChildStep, Name: "card"}}, request)
 		require.NoError(t, err)
 	})
 	r := pair.callee.attempts[pair.calls[0].id].run

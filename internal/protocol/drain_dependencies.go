@@ -52,7 +52,7 @@ func (m *Machine) traceDrain() {
 
 // mayAwaitRemoteCall includes a re-drive, which waits for the compensations that its failed run has submitted.
 func (r *run) mayAwaitRemoteCall() bool {
-	return r.needsTakeover() && !r.State.IsFinal() || slices.ContainsFunc(r.listCallWaits(), func(wait *CallWait) bool { return wait.Owner != "" })
+	return r.needsStepReuse() && !r.State.IsFinal() || slices.ContainsFunc(r.listCallWaits(), func(wait *CallWait) bool { return wait.Owner != "" })
 }
 
 // traceEvictedCalls starts a trace at the next batch of evicted calls, without loading them.

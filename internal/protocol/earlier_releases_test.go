@@ -29,10 +29,10 @@ func TestRedriveIsRefusedIfFailedChildRanAtWireVersion2(t *testing.T) {
 	m, child := f.caller.machine, f.call
 	m.storage, child.State, child.Attempt = failedChildStorage{f.caller.storage, child.ID}, base.StateFailed, 1
 	f.run.Redrive = &record.RunRedrive{}
-	_, err := m.planTakeover(f.run)
+	_, err := m.planStepReuse(f.run)
 	require.NoError(t, err)
 	m.getChannel(child.Channel).Service = ""
-	_, err = m.planTakeover(f.run)
+	_, err = m.planStepReuse(f.run)
 	require.Equal(t, base.CodeRedriveRefused, base.GetCode(err))
 }
 

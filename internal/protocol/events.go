@@ -12,7 +12,7 @@ const (
 	eventCallRerouted
 	eventCallRebound
 	eventCallRedriven
-	eventStepsTakenOver
+	eventStepsReused
 	eventCallInDoubt
 	eventLateResultApplied
 	eventLeaseGranted
@@ -76,7 +76,7 @@ var eventNames = [eventCount]string{
 	eventCallRerouted:         "call_rerouted",
 	eventCallRebound:          "call_rebound",
 	eventCallRedriven:         "call_redriven",
-	eventStepsTakenOver:       "steps_taken_over",
+	eventStepsReused:          "steps_taken_over",
 	eventCallInDoubt:          "call_in_doubt",
 	eventLateResultApplied:    "late_result_applied",
 	eventLeaseGranted:         "lease_granted",

@@ -107,7 +107,7 @@ func (m *Machine) ResolveCall(id base.CallID, resolution Resolution) error {
 		m.finishCall(c, state, nil, &base.Error{Code: base.CodeResolved, Message: reason})
 	case base.StateCancelled:
 		m.finishCall(c, state, nil, &base.Error{Code: cmp.Or(c.CancelCode, base.CodeCancelled), Message: reason})
-		c.StoppedBy = min(c.CancelCount, decidingCancel)
+		c.StoppedBy = min(c.CancelCount, record.DecidingCancel)
 	case base.StatePending:
 		if err := m.markResubmitted(c, !resolution.Force); err != nil {
 			return err
@@ -161,7 +161,7 @@ func (m *Machine) reopenCall(c *call, isForced bool) {
 	c.Inherited = c.Inherited && !isForced && !c.Method.IsTimer()
 	c.State, c.Risk, c.Attempt, c.Progress = base.StatePending, record.NoRisk, 0, ""
 	if c.IsCancelRequested() {
-		m.finishCancelled(c, decidingCancel)
+		m.finishCancelled(c, record.DecidingCancel)
 	} else {
 		m.dispatchCall(c)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol/schedule"
+	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -75,8 +76,8 @@ func TestRunEditsAreAtomicAndReported(t *testing.T) {
 		"end of a suspension":  {setFailure, func(m *Machine, _ *run) { m.resumeSuspendedTasks() }},
 		"retry by an operator": {setFailure, func(m *Machine, _ *run) { require.NoError(t, m.RetryHooks()) }},
 		"end of a failure":     {setFailure, (*Machine).markRunHealthy},
-		"delayed takeover":     {setRedrive, (*Machine).takeOverFailedRun},
-		"takeover":             {setRedrive, func(m *Machine, r *run) { m.applyTakeover(r, new(takeover)) }},
+		"delayed step reuse":   {setRedrive, (*Machine).reuseFailedSteps},
+		"step reuse":           {setRedrive, func(m *Machine, r *run) { m.applyStepReuse(r, new(workflow.StepReuse)) }},
 		"crashing compensation": {
 			func(r *run) { r.IsCompensation, r.Execution.AttributedCrashCount = true, 10 },
 			func(m *Machine, r *run) { m.stopCrashingFunction(&r.task) },

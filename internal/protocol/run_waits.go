@@ -2,44 +2,25 @@ package protocol
 
 import (
 	"slices"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // A run with a record.RunWait is not scheduled until one of its children finishes, a signal arrives or its timeout
 // passes. The end of a wait decides nothing: the handler, resumed or replayed, asks again, and may wait again.
 
-// WaitCases holds the alternatives of a Select.
-type WaitCases struct {
-	// Signals also has the result of record.FormatCallbackSignal for each of Callbacks.
-	Signals    []string
-	Callbacks  []CallbackCase
-	Children   []base.CallID
-	HasTimeout bool
-	Timeout    time.Duration
-}
-
-// Contains reports whether the decided selection is one of the cases.
-func (c *WaitCases) Contains(selection *record.Selection) bool {
-	return slices.Contains(c.Signals, selection.Signal) || slices.Contains(c.Children, selection.Child) || selection.IsTimeout && c.HasTimeout
-}
-
 var errSignalsUnreachable = base.MarkPermanent(base.Errorf(base.CodeInDoubt,
 	"no further signal can arrive, because the caller's database has lost commits or was retired"))
 
 // LoadSelection returns the value of the step name of the run of a, which is zero if there is none.
 func (m *Machine) LoadSelection(a *Attempt, name string) (selection record.Selection, isSaved bool, err error) {
-	step, isSaved := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.SelectStep, Name: name})
-	if isSaved {
-		selection, err = record.DecodeSelection(step.Value)
-	}
-	return selection, isSaved, err
+	return m.getSteps(a.run).LoadSelection(name)
 }
 
 // Select saves the earliest of cases that has happened as the step name, or else parks a.
-func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection record.Selection, err error) {
+func (m *Machine) Select(a *Attempt, name string, cases *workflow.WaitCases) (selection record.Selection, err error) {
 	r := a.run
 	selection, isSaved, err := m.LoadSelection(a, name)
 	if err != nil || selection.IsDecided() {
@@ -51,21 +32,20 @@ func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection r
 			return selection, err
 		}
 	}
-	callbacks, err := m.loadAwaitedCallbacks(r, cases.Callbacks)
-	if err != nil {
-		return selection, err
-	}
 	startsTimeout := cases.HasTimeout && selection.TimeoutAt == 0
 	if startsTimeout {
 		selection.TimeoutAt = m.now.Wall.Add(max(cases.Timeout, 0))
 	}
-	if m.selectCallback(r, name, &selection, callbacks); !selection.IsDecided() {
-		m.decideSelection(r, &selection, cases, children)
+	wait := workflow.Wait{Name: name, Cases: cases, Children: children, MayHaveSignals: r.SignalCount > 0 || r.Redrive != nil}
+	switch hasConsumedSignal, err := m.getSteps(r).Decide(&wait, &selection, m.now.Wall); {
+	case err != nil:
+		return selection, err
+	case hasConsumedSignal:
+		m.events[eventSignalConsumed]++
+	case selection.IsTimeout:
+		m.events[eventWaitTimedOut]++
 	}
-	if selection.IsDecided() {
-		m.closeAwaitedCallbacks(r, name, cases.Callbacks, callbacks)
-	}
-	if !selection.IsDecided() && !cases.HasTimeout && len(children)+len(callbacks) == 0 && r.channel.Retired {
+	if !selection.IsDecided() && !cases.HasTimeout && len(children)+len(cases.Callbacks) == 0 && r.channel.Retired {
 		return selection, errSignalsUnreachable
 	}
 	if !isSaved || startsTimeout || selection.IsDecided() {
@@ -78,43 +58,6 @@ func (m *Machine) Select(a *Attempt, name string, cases *WaitCases) (selection r
 		}
 	}
 	return selection, nil
-}
-
-// decideSelection sets the outcome of selection if there is one, and consumes its signal. Of cases that happened at the
-// same time, a signal precedes a child, and that the timeout.
-func (m *Machine) decideSelection(r *run, selection *record.Selection, cases *WaitCases, children []record.CallRecord) {
-	signal, signalAt := m.findFirstSignal(r, cases.Signals)
-	childID, childAt := base.CallID{}, record.Never
-	for index := range children {
-		if child := &children[index]; child.State.IsFinal() && child.FinishedAt < childAt {
-			childID, childAt = child.ID, child.FinishedAt
-		}
-	}
-	switch isDue := cases.HasTimeout && selection.TimeoutAt <= m.now.Wall; {
-	case isDue && selection.TimeoutAt < min(signalAt, childAt):
-		m.events[eventWaitTimedOut]++
-		selection.IsTimeout = true
-	case childAt < signalAt:
-		selection.Child = childID
-	case signal.Number != 0:
-		m.events[eventSignalConsumed]++
-		selection.Signal, selection.Payload = signal.Name, signal.Payload
-		m.storage.DeleteSignal(r.ID, signal.Number)
-	}
-}
-
-// findFirstSignal returns the first unconsumed signal of r with one of names and its time of arrival, or record.Never.
-func (m *Machine) findFirstSignal(r *run, names []string) (first record.Signal, arrivedAt base.WallTime) {
-	arrivedAt = record.Never
-	if r.SignalCount == 0 && r.Redrive == nil {
-		return first, arrivedAt
-	}
-	for _, name := range names {
-		if signal, found := m.storage.FindSignal(r.ID, name); found && (first.Number == 0 || signal.Number < first.Number) {
-			first, arrivedAt = signal, signal.StoredAt
-		}
-	}
-	return first, arrivedAt
 }
 
 // beginRunWait parks the current attempt of r.

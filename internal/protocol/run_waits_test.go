@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
@@ -38,7 +39,7 @@ func TestSelectKeepsItsTimeoutAfterClockStepsBack(t *testing.T) {
 	runSelect := func() (selection record.Selection) {
 		pair.actAsAttempt(pair.calls[0], func(attempt *Attempt) {
 			var err error
-			selection, err = pair.callee.machine.Select(attempt, "decision", &WaitCases{Signals: []string{"approval"}, HasTimeout: true})
+			selection, err = pair.callee.machine.Select(attempt, "decision", &workflow.WaitCases{Signals: []string{"approval"}, HasTimeout: true})
 			require.NoError(t, err)
 		})
 		return selection

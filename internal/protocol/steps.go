@@ -1,16 +1,17 @@
 package protocol
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
 
 // The methods in this file and CallChild act for an attempt that has passed CheckAttempt.
+
+func (m *Machine) getSteps(r *run) workflow.Steps { return workflow.NewSteps(m.storage, r.ID) }
 
 // ListSteps returns the saved steps of the run of a, and the epoch that SaveStep gives new ones. It must precede SaveStep, which
 // also stores the executable build.
@@ -18,25 +19,8 @@ func (m *Machine) ListSteps(a *Attempt, build uint64) (steps []record.Step, epoc
 	if a.run.HasSteps {
 		steps = m.storage.ListSteps(a.run.ID)
 	}
-	a.build, a.lastSequence = build, findLastSequence(steps)
+	a.BeginRecording(steps, build)
 	return steps, m.position.Epoch
-}
-
-func findLastSequence(steps []record.Step) (last uint64) {
-	for index := range steps {
-		last = max(last, steps[index].Sequence)
-	}
-	return last
-}
-
-type runningStep struct {
-	name      string
-	startedAt base.WallTime
-}
-
-// StartStep notes that a runs the function of the Do step name, until its result or its error is saved. Any task may call it.
-func (a *Attempt) StartStep(name string, now base.WallTime) {
-	a.runningStep.Store(&runningStep{name, now})
 }
 
 // GetRunActivities describes those runs of the calls ids that are in memory, and run a step or wait for a signal.
@@ -62,8 +46,8 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 			for _, wait := range r.current.waits {
 				activity.Calls = append(activity.Calls, wait.Call)
 			}
-			if running := r.current.runningStep.Load(); running != nil {
-				activity.Step, activity.StepStartedAt = running.name, running.startedAt.Time()
+			if running := r.current.GetRunningStep(); running != nil {
+				activity.Step, activity.StepStartedAt = running.Name, running.StartedAt.Time()
 			}
 			if activity.Step != "" || len(activity.Calls) > 0 {
 				activities[r.CallID] = activity
@@ -76,31 +60,9 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 // SaveStep adds or replaces a step, without counting it as progress.
 func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r := a.run
-	a.lastSequence++
-	step.Sequence = a.lastSequence
 	m.editRun(r)
-	r.HasSteps, step.Epoch, step.Build = true, m.position.Epoch, a.build
-	if running := a.runningStep.Swap(nil); running != nil {
-		step.StartedAt = cmp.Or(step.StartedAt, min(running.startedAt, m.now.Wall)) // The transaction's time can be the earlier one.
-	}
-	step.Attempt, step.StartedAt, step.SavedAt = r.Attempt, cmp.Or(step.StartedAt, m.now.Wall), m.now.Wall
-	if step.Kind == record.ErrorStep || step.Kind == record.FailureStep {
-		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
-		step.FailedChild, step.FirstSequence, step.IsOnReplayedPath = stored.FailedChild, stored.FirstSequence, stored.IsOnReplayedPath
-		if len(stored.Value) == 0 { // Otherwise the first error can be of an earlier format.
-			step.FirstSequence = cmp.Or(stored.FirstSequence, step.Sequence)
-		}
-	}
-	if step.Kind == record.ChildStep && r.Redrive != nil { // A deferred child is repeated at its position, before the steps that followed it.
-		stored, _ := m.storage.LoadStep(r.ID, step.StepKey)
-		step.Sequence = cmp.Or(stored.Sequence, step.Sequence)
-	}
-	if step.Kind == record.SelectStep || step.Kind == record.SleepStep {
-		if stored, found := m.storage.LoadStep(r.ID, step.StepKey); found { // The step proves that this executable reached the wait.
-			step.Epoch, step.Build = stored.Epoch, stored.Build
-		}
-	}
-	m.storage.SaveStep(r.ID, step)
+	r.HasSteps, step.Epoch = true, m.position.Epoch
+	a.RecordStep(m.getSteps(r), &r.RunRecord, step, m.now.Wall)
 }
 
 // SaveNewStep adds a step. That is progress, so the errors before it stop counting towards the retry limit.
@@ -131,33 +93,22 @@ func (m *Machine) markRunHealthy(r *run) {
 // has ended, so a step that already exists is complete, unless it holds the wake time of an interrupted sleep.
 func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) {
 	r := a.run
-	key := record.StepKey{Kind: record.SleepStep, Name: name}
-	saved, isSaved := m.storage.LoadStep(r.ID, key)
-	a.sleepStep = record.Step{StepKey: key, Duration: cmp.Or(saved.Duration, duration), StartedAt: cmp.Or(saved.StartedAt, m.now.Wall)}
-	if isSaved {
-		duration = min(duration, m.getRemainingSleep(&saved))
-	}
+	step, remaining, isSaved := a.BeginSleep(m.getSteps(r), name, duration, m.now.Wall)
 	switch {
-	case duration <= 0:
+	case remaining <= 0:
 		return
 	case isSaved:
-		m.SaveStep(a, a.sleepStep)
+		m.SaveStep(a, step)
 	default:
-		m.SaveNewStep(a, a.sleepStep)
+		m.SaveNewStep(a, step)
 	}
-	m.delayExecution(m.editExecution(&r.task), duration)
+	m.delayExecution(m.editExecution(&r.task), remaining)
 	m.parkRun(r)
-}
-
-func (m *Machine) getRemainingSleep(saved *record.Step) time.Duration {
-	wakeAt, _ := binary.Varint(saved.Value) // It is 0 for a complete step.
-	return time.Duration(base.WallTime(wakeAt) - m.now.Wall)
 }
 
 // IsSleepOver reports whether Sleep would not park a.
 func (m *Machine) IsSleepOver(a *Attempt, name string, duration time.Duration) bool {
-	saved, isSaved := m.storage.LoadStep(a.run.ID, record.StepKey{Kind: record.SleepStep, Name: name})
-	return duration <= 0 || isSaved && m.getRemainingSleep(&saved) <= 0
+	return m.getSteps(a.run).IsSleepOver(name, duration, m.now.Wall)
 }
 
 // AbandonWait lets a parked attempt continue, once it has a concurrency slot, because the context of its wait has ended.
@@ -167,9 +118,7 @@ func (m *Machine) AbandonWait(a *Attempt) {
 		return
 	}
 	if wakeAt := r.Execution.WakeAt; wakeAt != 0 && r.Wait == nil {
-		interrupted := a.sleepStep
-		interrupted.Value = binary.AppendVarint(nil, int64(wakeAt))
-		m.SaveStep(a, interrupted)
+		m.SaveStep(a, a.BuildInterruptedSleep(wakeAt))
 	}
 	m.endRunWait(r)
 }

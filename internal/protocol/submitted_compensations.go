@@ -31,21 +31,3 @@ func (m *Machine) NoteSubmittedCompensation(a *Attempt, id base.CallID) {
 	r.HasSteps = true
 	m.storage.SaveStep(r.ID, record.Step{StepKey: record.StepKey{Kind: record.SubmittedStep, Name: id.String()}})
 }
-
-// checkSubmittedCompensations is checkCompensations for the SubmittedSteps among the steps of the call failedID.
-func (m *Machine) checkSubmittedCompensations(failedID base.CallID, steps []record.Step) error {
-	var ids []base.CallID
-	for index := range steps {
-		if steps[index].Kind == record.SubmittedStep {
-			id, _ := base.ParseCallID(steps[index].Name) // NoteSubmittedCompensation has formatted it.
-			ids = append(ids, id)
-		}
-	}
-	if len(ids) == 0 {
-		return nil
-	}
-	if id, state := m.checkSubmittedCalls(failedID, ids); !id.IsZero() {
-		return newCompensationError(id, failedID, state)
-	}
-	return nil
-}

@@ -6,7 +6,7 @@ import "github.com/gulmarfreight/callkernel/internal/base"
 type RunRedrive struct {
 	// Origin is CallOptions.Origin of the call.
 	Origin base.CallID
-	// ExternalKey is the result of Run.IdempotencyKey. It is zero until the run has taken the steps over.
+	// ExternalKey is the result of Run.IdempotencyKey. It is zero until the run has inherited the steps.
 	ExternalKey base.CallID
 	// Redrives is CallOptions.Redrives of the call until then, or zero if it is unknown. It needs DecisionFormat.
 	Redrives base.CallID
@@ -34,7 +34,7 @@ type FailedRunStorage interface {
 	LoadFailedRun(key string) (FailedRun, bool)
 	// CopySignals gives the run target the signals of the run source, in order and numbered from 1.
 	CopySignals(source, target base.RecordID)
-	// SupersedeFailedRun frees the key of a run that a re-drive has taken over. The steps stay until the run expires, as the record
+	// SupersedeFailedRun frees the key of a run whose steps a re-drive has inherited. They stay until the run expires, as the record
 	// of its children.
 	SupersedeFailedRun(id base.RecordID)
 }

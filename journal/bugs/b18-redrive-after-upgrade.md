@@ -5,4 +5,4 @@
 - **Cause:** Steps of that format have no time, so no effect seemed to follow the failure.
 - **Fix:** A child step without a time takes that of its call. Where the order stays unknown, the failure is replayed, which repeats no effect.
 - **Cost:** None.
-- **Test:** `TestTakeoverOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed`, `TestTakeoverOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes`.
+- **Test:** `TestStepReuseOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed`, `TestStepReuseOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes`.

@@ -2,7 +2,7 @@ package main
 
 // callbackMutations break callbacks.
 var callbackMutations = []mutation{
-	{"timeout_leaves_callback_open", "protocol", "closeAwaitedCallbacks", `m.saveCallback(r, saved)`, ``},
-	{"other_payload_counts_as_repeated", "protocol", "CompleteCallback", `saved.Digest != digest`, `false`},
-	{"ended_run_forgets_completion", "protocol", "closeCallbacks", `callback.HasCompletion()`, `false`},
+	{"timeout_leaves_callback_open", "protocol/workflow", "closeAwaitedCallbacks", `s.saveCallback(saved)`, ``},
+	{"other_payload_counts_as_repeated", "protocol/workflow", "CheckCompletion", `c.Digest != digest`, `false`},
+	{"ended_run_forgets_completion", "protocol/workflow", "CloseCallbacks", `callback.HasCompletion()`, `false`},
 }

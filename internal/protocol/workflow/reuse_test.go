@@ -1,4 +1,4 @@
-package protocol
+package workflow
 
 import (
 	"testing"
@@ -11,44 +11,44 @@ import (
 
 var cardKey = record.StepKey{Kind: record.ChildStep, Name: "card"}
 
-// planFallbackTakeover describes a run without sequence numbers or step times, whose child "card" failed before a step of fallbackKind.
-func planFallbackTakeover(fallbackKind record.StepKind) *takeover {
+// planFallbackStepReuse describes a run without sequence numbers or step times, whose child "card" failed before a step of fallbackKind.
+func planFallbackStepReuse(fallbackKind record.StepKind) *StepReuse {
 	card := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateFailed, CreatedAt: 10, FinishedAt: 20}
 	card.Error = &base.Error{Message: "declined"}
 	invoice := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 2}, State: base.StateDone, CreatedAt: 30, FinishedAt: 40}
-	return newTakeover(record.FailedRun{}, []record.Step{
+	return newStepReuse(record.FailedRun{}, []record.Step{
 		{StepKey: cardKey, Value: []byte(card.ID.String())},
 		{StepKey: record.StepKey{Kind: fallbackKind, Name: "invoice"}, Value: []byte(invoice.ID.String())},
 	}, map[base.CallID]*record.CallRecord{card.ID: card, invoice.ID: invoice})
 }
 
-func TestTakeoverOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed(t *testing.T) {
+func TestStepReuseOfEarlierFormatKeepsFailureThatEffectMayHaveFollowed(t *testing.T) {
 	for _, kind := range []record.StepKind{record.ChildStep, record.ValueStep} {
-		plan := planFallbackTakeover(kind)
+		plan := planFallbackStepReuse(kind)
 		require.True(t, plan.isReplayed(plan.stepsByKey[cardKey]), kind)
 	}
 }
 
-func TestTakeoverOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes(t *testing.T) {
+func TestStepReuseOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes(t *testing.T) {
 	hold := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateDone, CreatedAt: 10, FinishedAt: 20}
 	card := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 2}, State: base.StateFailed, CreatedAt: 30, FinishedAt: 40}
 	card.Error = &base.Error{Message: "declined"}
-	plan := newTakeover(record.FailedRun{Error: &base.Error{Message: "mailbox is full"}}, []record.Step{
+	plan := newStepReuse(record.FailedRun{Error: &base.Error{Message: "mailbox is full"}}, []record.Step{
 		{StepKey: record.StepKey{Kind: record.ChildStep, Name: "hold"}, Value: []byte(hold.ID.String())},
 		{StepKey: cardKey, Value: []byte(card.ID.String())},
 	}, map[base.CallID]*record.CallRecord{hold.ID: hold, card.ID: card})
 	require.False(t, plan.isReplayed(plan.stepsByKey[cardKey]))
 }
 
-func TestTakeoverOfEarlierFormatIsNotRepeatedWhileEffectStands(t *testing.T) {
-	plan := planFallbackTakeover(record.ChildStep)
+func TestStepReuseOfEarlierFormatIsNotRepeatedWhileEffectStands(t *testing.T) {
+	plan := planFallbackStepReuse(record.ChildStep)
 	require.NoError(t, plan.checkPrefix(false))
 	require.ErrorContains(t, plan.checkPrefix(true), `the effect of step "invoice" stands`)
 }
 
-func TestTakeoverIsRefusedIfEarlierReleaseHasRepeatedStepBeforeEffect(t *testing.T) {
+func TestStepReuseIsRefusedIfEarlierReleaseHasRepeatedStepBeforeEffect(t *testing.T) {
 	hold := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateDone, IsCompensated: true}
-	plan := newTakeover(record.FailedRun{}, []record.Step{
+	plan := newStepReuse(record.FailedRun{}, []record.Step{
 		{StepKey: record.StepKey{Kind: record.ValueStep, Name: "confirm"}, Sequence: 2, MustReplay: true},
 		{StepKey: record.StepKey{Kind: record.ChildStep, Name: "hold"}, Value: []byte(hold.ID.String()), Sequence: 4},
 	}, map[base.CallID]*record.CallRecord{hold.ID: hold})
