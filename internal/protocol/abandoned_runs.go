@@ -27,7 +27,9 @@ func (m *Machine) inheritRun(r *run) {
 	if r.State.IsFinal() {
 		return
 	}
-	m.reportAbandonedRun(&r.RunRecord)
+	if m.recovery != nil {
+		m.recovery.NoteAbandonedRun(&r.RunRecord)
+	}
 	r.Counter++ // The caller has yet to learn of HadChildren.
 	r.State, r.Abandoned, r.FinishedAt, r.Execution = base.StateFailed, true, m.now.Wall, record.Execution{}
 	r.Wait, r.Error = nil, &base.Error{Code: base.CodeInDoubt, Message: abandonedRunMessage}
@@ -113,7 +115,8 @@ func (m *Machine) sendOutcomeQuery(ch *channel, runs []*run) {
 		query := &wire.OutcomeQuery{}
 		for _, r := range runs {
 			query.Calls = append(query.Calls, wire.RetainedCall{
-				ChannelTag: m.computeIncomingTag(ch), Sequence: r.Sequence, CallID: r.CallID, Method: r.Method, State: base.StateInDoubt, RunID: r.ID,
+				ChannelTag: ch.ComputeIncomingTag(m.meta.Incarnation), Sequence: r.Sequence,
+				CallID: r.CallID, Method: r.Method, State: base.StateInDoubt, RunID: r.ID,
 			})
 		}
 		m.sendAfterCommit(s, query)

@@ -129,7 +129,7 @@ func (m *Machine) sendStatus(r *run, s *session) {
 		if r.Abandoned {
 			status.State = base.StateRunning // Its failure is not the outcome of the call.
 		}
-		m.send(s, &wire.LateResult{ChannelTag: m.computeIncomingTag(r.channel), Method: r.Method, Status: *status})
+		m.send(s, &wire.LateResult{ChannelTag: r.channel.ComputeIncomingTag(m.meta.Incarnation), Method: r.Method, Status: *status})
 	} else {
 		status.AckNow, status.CallerEpoch = r.announced, s.getCallerEpoch()
 		status.HasNoEffect, status.FirstLostSignal = r.HasNoEffect, r.getFirstLostSignal()

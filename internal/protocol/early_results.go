@@ -102,7 +102,7 @@ func (m *Machine) reconcilePermit(c *call, s *session) (hasOutcome bool) {
 		table.removePermit(c.ID)
 		return false
 	}
-	return table.grantPermit(c, s, computeChannelTag(c.delivery.channel.Incarnation, m.meta.Incarnation), m.now.Monotonic)
+	return table.grantPermit(c, s, wire.ComputeChannelTag(c.delivery.channel.Incarnation, m.meta.Incarnation), m.now.Monotonic)
 }
 
 // probeInheritedMark asks for the answer that clears the mark of c, if that is inherited. s may be nil.

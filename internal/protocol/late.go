@@ -2,10 +2,9 @@ package protocol
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
-	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
+	"github.com/gulmarfreight/callkernel/internal/protocol/recovery"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -48,24 +47,46 @@ func (m *Machine) findCallInDoubt(id base.CallID) *call {
 // one of its runs was not rejected, unless the caller ran on a database that was rolled back.
 func (m *Machine) applyLateResult(s *session, result *wire.LateResult) {
 	status := &result.Status
-	entry := newRecoveryEntry(status.CallID, result.Method, m.self.Name, s.peer.name, status.State)
-	run := peerRun{peer: s.peer.name, method: result.Method, status: *status, channelTag: result.ChannelTag}
+	run := recovery.NewPeerRun(m.self.Name, s.peer.name, result)
 	switch c := m.findCallInDoubt(status.CallID); {
 	case c != nil && status.State.IsFinal():
 		m.finishInDoubtCall(s, c, result)
-		m.addFinding(findingRecovered, entry)
+		if m.recovery != nil {
+			m.recovery.NoteRecoveredCall(run)
+		}
 	case c != nil:
 		m.noteRisk(c, record.RiskOfRun)
 		if m.recovery != nil {
-			m.recovery.openRuns = append(m.recovery.openRuns, run)
+			m.recovery.NoteOpenRun(run)
 		}
 	default:
 		if contains, ok := m.containsPosition(base.Position{Epoch: status.CallID.Epoch, Commit: status.CallID.Counter}); contains {
 			m.checkPeerRun(run)
 		} else if ok {
-			m.addChannelFinding(findingLostCall, result.ChannelTag, entry)
+			m.reportLostCall(run)
 		}
 	}
+}
+
+// checkPeerRun reports a run that has or may get an effect, if the outcome of its call does not come from it.
+func (m *Machine) checkPeerRun(run recovery.PeerRun) {
+	if m.recovery != nil {
+		m.recovery.CheckPeerRun(run)
+	} else if run.IsExtraEffect(recoveryInstance{m}) {
+		m.warnOfPeerRun("a peer ran a call whose state does not come from that run", run)
+	}
+}
+
+func (m *Machine) reportLostCall(run recovery.PeerRun) {
+	if m.recovery != nil {
+		m.recovery.NoteLostCall(run)
+	} else {
+		m.warnOfPeerRun("a peer ran a call that was made in lost commits", run)
+	}
+}
+
+func (m *Machine) warnOfPeerRun(message string, run recovery.PeerRun) {
+	m.log.logger.Warn(message, "call", run.CallID, "method", run.Method, "peer", run.Callee, "state", run.State)
 }
 
 func (m *Machine) finishInDoubtCall(s *session, c *call, result *wire.LateResult) {
@@ -91,71 +112,4 @@ func (m *Machine) receiveLateAck(s *session, ack *wire.LateAck) {
 		r.ackedCounter = r.Counter
 		m.touch(r)
 	}
-}
-
-// receiveRecordQuery reads one batch of records, so a peer's recovery does not stall this instance.
-func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
-	if !s.isEstablished() {
-		return // The retirement is not stored yet. The peer asks again.
-	}
-	isListed := func(id record.ChannelID) bool {
-		return id != 0 && m.getChannel(id).peer == s.peer && m.getChannel(id).Retired
-	}
-	calls, runs, last := m.storage.ListRecords(query.After, m.limits.BatchSize)
-	page := &wire.RecordPage{After: query.After}
-	// A channel's records precede its retirement. Without that bound, a scan might never end under load.
-	if slices.ContainsFunc(s.peer.channels, func(ch *channel) bool { return ch.Retired && ch.UpdatedAt > last }) {
-		page.Next = last
-	}
-	payloadBytes := 0
-	for index := range runs {
-		stored := &runs[index]
-		if !isListed(stored.Channel) || !hasOutcomeForCaller(stored) || !stored.Response.Load(m.storage, stored.ID, record.ResponseSlot) {
-			continue
-		}
-		page.Runs = append(page.Runs, wire.LateResult{
-			ChannelTag: m.computeIncomingTag(m.getChannel(stored.Channel)), Method: stored.Method, Status: buildStatus(stored),
-		})
-		appendTags(s, page, stored.CallID, stored.Tags)
-		payloadBytes += stored.Response.Size() + len(stored.Tags)
-		if payloadBytes > sessionstate.FrameTargetBytes {
-			page.Next = stored.ID
-			if len(page.Runs) > 1 { // A large response gets a page of its own.
-				page.Runs, page.Next = page.Runs[:len(page.Runs)-1], stored.ID-1
-			}
-			break
-		}
-	}
-	for index := range calls {
-		if stored := &calls[index]; isListed(stored.Channel) && stored.State >= base.StateInDoubt {
-			if binding := m.getBinding(stored); binding.Sequence != 0 {
-				page.Calls = append(page.Calls, wire.RetainedCall{
-					ChannelTag: binding.ChannelTag, Sequence: binding.Sequence,
-					CallID: stored.ID, Method: stored.Method, State: stored.State, RunID: stored.RunID,
-				})
-				appendTags(s, page, stored.ID, encodeCallTags(stored.GetOptions()))
-			}
-		}
-	}
-	if page.Next == 0 {
-		page.Summary = m.buildRecordSummary(s.peer)
-	}
-	m.sendAfterCommit(s, page)
-}
-
-// getBinding returns how the callee knows a call that has a channel.
-func (m *Machine) getBinding(stored *record.CallRecord) record.Binding {
-	ch := m.getChannel(stored.Channel)
-	tag := computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation)
-	return cmp.Or(stored.RecoveredBinding, record.Binding{ChannelTag: tag, Sequence: stored.Sequence})
-}
-
-// computeIncomingTag returns the tag of the frames that the peer sends on ch.
-func (m *Machine) computeIncomingTag(ch *channel) uint64 {
-	return computeChannelTag(ch.Incarnation, m.getOwnIncarnation(ch))
-}
-
-// getOwnIncarnation returns the incarnation of this instance to which ch belongs.
-func (m *Machine) getOwnIncarnation(ch *channel) base.Incarnation {
-	return cmp.Or(ch.Predecessor, m.meta.Incarnation)
 }

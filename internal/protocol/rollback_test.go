@@ -98,7 +98,7 @@ func TestRecoveryWaitsForPeerWhoseObjectionWasRolledBack(t *testing.T) {
 	require.ErrorContains(t, m.CheckRecoveryPhase(), "waits for peer callee")
 	n.runCycle(receiveObjection)
 	require.NoError(t, m.CheckRecoveryPhase())
-	require.Contains(t, m.findLossCause(), "has retired")
+	require.Contains(t, m.recovery.FindLossCause(), "has retired")
 }
 
 func TestCloneIsNotAcceptedAtPositionThatItHasNotChecked(t *testing.T) {

@@ -1,4 +1,4 @@
-package protocol
+package recovery
 
 import (
 	"cmp"
@@ -16,9 +16,8 @@ import (
 
 // peerCoverage is what a recovery knows of the completeness of one peer's list. Like a finding, it needs no undo.
 type peerCoverage struct {
-	// hello is the peer's latest, and seenIncarnations are those of this instance that its Hellos have named.
-	hello            *wire.Hello
-	seenIncarnations []base.Incarnation
+	// hello is the peer's latest.
+	hello *wire.Hello
 	// summary comes with the last page of the list.
 	summary *wire.RecordSummary
 	// listed has the bindings in the peer's list that this database lacks, by channel tag.
@@ -35,33 +34,17 @@ func (c *peerCoverage) addListed(binding record.Binding) {
 	c.listed[binding.ChannelTag][binding.Sequence] = true
 }
 
-// buildRecordSummary describes the retired channels between this incarnation and p.
-func (m *Machine) buildRecordSummary(p *peer) *wire.RecordSummary {
-	summary := &wire.RecordSummary{}
-	summary.CollectedThrough, summary.CollectedUntil = m.storage.GetCollectionHorizon()
-	for _, ch := range p.channels {
-		if ch.Retired && ch.Predecessor == 0 {
-			summary.Channels = append(summary.Channels, wire.ChannelSummary{
-				Incarnation: ch.Incarnation, LastSent: ch.LastSequence, LastReceived: ch.Received.GetLast(),
-			})
-		}
-	}
-	return summary
-}
-
 // noteCoverage takes a page of the peer of scan.
-func (m *Machine) noteCoverage(scan *peerScan, page *wire.RecordPage) {
+func (r *Recovery) noteCoverage(scan *Scan, page *wire.RecordPage) {
 	for _, retained := range page.Calls {
-		if !slices.ContainsFunc(scan.peer.channels, func(ch *channel) bool {
-			return m.computeIncomingTag(ch) == retained.ChannelTag && ch.Received.Contains(retained.Sequence)
-		}) {
+		if !r.hasReceived(scan.Peer, retained) {
 			scan.addListed(record.Binding{ChannelTag: retained.ChannelTag, Sequence: retained.Sequence})
 		}
 	}
 	for index := range page.Runs {
 		binding := record.Binding{ChannelTag: page.Runs[index].ChannelTag, Sequence: page.Runs[index].Status.Sequence}
-		if !slices.ContainsFunc(scan.peer.channels, func(ch *channel) bool {
-			return computeChannelTag(m.getOwnIncarnation(ch), ch.Incarnation) == binding.ChannelTag && binding.Sequence <= ch.LastSequence
+		if !slices.ContainsFunc(r.instance.ListChannels(scan.Peer), func(ch *record.ChannelRecord) bool {
+			return ch.ComputeOutgoingTag(r.meta.Incarnation) == binding.ChannelTag && binding.Sequence <= ch.LastSequence
 		}) {
 			scan.addListed(binding)
 		}
@@ -70,25 +53,25 @@ func (m *Machine) noteCoverage(scan *peerScan, page *wire.RecordPage) {
 }
 
 // listUnaccountedPeriods returns one entry for each peer that may have had calls in the lost commits which it does not list.
-func (m *Machine) listUnaccountedPeriods() []base.UnaccountedPeriod {
+func (r *Recovery) listUnaccountedPeriods(now base.WallTime) []base.UnaccountedPeriod {
 	periods := []base.UnaccountedPeriod{}
-	if len(m.meta.Predecessors) == 0 {
+	if len(r.meta.Predecessors) == 0 {
 		return periods
 	}
-	for _, p := range m.listPeers() {
-		period := base.UnaccountedPeriod{Peer: p.name, From: m.recovery.lastRecordAt.Time(), Until: m.now.Wall.Time()}
-		switch scan, live := m.recovery.scans[p.name], p.getLiveChannel(); {
+	for _, peer := range r.instance.ListPeerNames() {
+		period := base.UnaccountedPeriod{Peer: peer, From: r.lastRecordAt.Time(), Until: now.Time()}
+		switch scan, live := r.scansByPeer[peer], r.findLiveChannel(peer); {
 		case scan == nil:
-			if p.name != m.self.Name && live != nil && live.Drain != wire.DrainedAndRemoved { // The lost commits may have seen a drain undone.
+			if peer != r.self.Name && live != nil && live.Drain != wire.DrainedAndRemoved { // The lost commits may have seen a drain undone.
 				period.Reason = "it is not in the directory"
 			}
-		case !scan.isListed.Get(): // UnreachablePeers has it.
-		case scan.hasReplacedDatabase():
+		case !scan.IsListed(): // UnreachablePeers has it.
+		case scan.hasReplacedDatabase(r.instance.ListChannels(peer)):
 			period.Reason = "it has lost commits too, or was replaced"
 		case scan.summary == nil:
 			period.Reason = "it has not reported whether it has deleted records"
 		default:
-			if period.MaxCalls = scan.countDeletedCalls(); period.MaxCalls > 0 {
+			if period.MaxCalls = scan.countDeletedCalls(r.instance.ListChannels(peer)); period.MaxCalls > 0 {
 				period.Reason = "it has deleted the records, because its retention has ended"
 				if until := scan.summary.CollectedUntil; until != 0 {
 					period.Until = until.Time()
@@ -104,9 +87,9 @@ func (m *Machine) listUnaccountedPeriods() []base.UnaccountedPeriod {
 
 // hasReplacedDatabase reports whether the peer has had an earlier incarnation, which may have ended after the last commit
 // that this database has kept.
-func (s *peerScan) hasReplacedDatabase() bool {
+func (s *Scan) hasReplacedDatabase(channels []*record.ChannelRecord) bool {
 	hasPredecessor := len(s.hello.Predecessors) > 0
-	for _, ch := range s.peer.channels {
+	for _, ch := range channels {
 		if ch.Incarnation == s.hello.Incarnation && ch.Predecessor != 0 {
 			return false
 		}
@@ -117,65 +100,73 @@ func (s *peerScan) hasReplacedDatabase() bool {
 
 // countDeletedCalls returns an upper bound of the calls of the lost commits whose records the peer has deleted. That includes
 // those of abandoned runs, which no longer count as received, since the lost commits may have finished them.
-func (s *peerScan) countDeletedCalls() (count uint64) {
+func (s *Scan) countDeletedCalls(channels []*record.ChannelRecord) (count uint64) {
 	for _, remote := range s.summary.Channels {
 		var local record.ChannelRecord
-		for _, ch := range s.peer.channels {
+		for _, ch := range channels {
 			if ch.Incarnation == s.hello.Incarnation && ch.Predecessor == remote.Incarnation {
-				local = ch.ChannelRecord
+				local = *ch
 			}
 		}
 		if s.summary.CollectedThrough <= local.Position.Commit {
 			continue
 		}
-		knownIncoming := local.Received.Count() + uint64(len(s.listed[computeChannelTag(s.hello.Incarnation, remote.Incarnation)]))
-		knownOutgoing := uint64(local.LastSequence) + uint64(len(s.listed[computeChannelTag(remote.Incarnation, s.hello.Incarnation)]))
+		knownIncoming := local.Received.Count() + uint64(len(s.listed[wire.ComputeChannelTag(s.hello.Incarnation, remote.Incarnation)]))
+		knownOutgoing := uint64(local.LastSequence) + uint64(len(s.listed[wire.ComputeChannelTag(remote.Incarnation, s.hello.Incarnation)]))
 		count += max(uint64(remote.LastSent), knownIncoming) - knownIncoming + max(uint64(remote.LastReceived), knownOutgoing) - knownOutgoing
 	}
 	return count
 }
 
-// noteCoverageRisks stores, with each call that the recovery leaves in doubt, whether a run of it can be missing from the peers' lists,
+// CallRisk is the record.Risk of a call in doubt.
+type CallRisk struct {
+	Call base.RecordID
+	Risk record.Risk
+}
+
+// AssessRisks returns, for each call that the recovery leaves in doubt, whether a run of it can be missing from the peers' lists,
 // or can be in them under another id.
-func (m *Machine) noteCoverageRisks() {
+func (r *Recovery) AssessRisks(now base.WallTime) (assessed []CallRisk) {
 	risks := map[string]record.Risk{}
-	for _, period := range m.listUnaccountedPeriods() {
-		listed, _ := m.directory.GetInstance(period.Peer)
-		risks[cmp.Or(listed.Service, m.getPeer(period.Peer).getLiveRecord().Service)] = record.RiskOfLostRun
+	for _, period := range r.listUnaccountedPeriods(now) {
+		listed, _ := r.instance.GetDirectory().GetInstance(period.Peer)
+		live := cmp.Or(r.findLiveChannel(period.Peer), &record.ChannelRecord{})
+		risks[cmp.Or(listed.Service, live.Service)] = record.RiskOfLostRun
 	}
-	for _, scan := range listByKey(m.recovery.scans) {
+	for _, scan := range r.scans {
 		// That includes a retired peer, since the lost commits may have met its successor.
-		if listed, _ := m.directory.GetInstance(scan.peer.name); !scan.isListed.Get() {
+		if listed, _ := r.instance.GetDirectory().GetInstance(scan.Peer); !scan.IsListed() {
 			risks[listed.Service] = record.RiskOfUnlistedRun
 		}
 	}
-	divergentMethods := m.findDivergentMethods()
-	for _, c := range listByKey(m.calls) {
+	divergentMethods := r.findDivergentMethods()
+	for _, c := range r.instance.ListCallsInDoubt() {
 		risk, hasNoEvidence := risks[c.Method.Service], c.Risk == record.NoRisk || c.Risk == record.RiskOfUnlistedRun
 		// The repetition of a finished recovery has new evidence only for the calls whose callee that one did not reach.
-		isUndecided := m.recovery.reason.Get() != "" || c.Risk == record.RiskOfUnlistedRun
+		isUndecided := r.reason.Get() != "" || c.Risk == record.RiskOfUnlistedRun
 		// A backup can follow the incomplete recovery of a forced replica, whose only trace is that risk.
-		mayBeUncommitted := m.recovery.isReplica || m.recovery.isBackup && c.Risk == record.RiskOfUnlistedRun
+		mayBeUncommitted := r.isReplica || r.isBackup && c.Risk == record.RiskOfUnlistedRun
 		if risk != record.RiskOfUnlistedRun && isUndecided && mayBeUncommitted && divergentMethods[c.Method.String()] {
 			risk = record.RiskOfDuplicate
 		}
-		if c.State == base.StateInDoubt && c.Inherited && !c.Method.IsTimer() && hasNoEvidence {
-			m.noteRisk(c, risk)
+		if c.Inherited && !c.Method.IsTimer() && hasNoEvidence {
+			assessed = append(assessed, CallRisk{c.ID.Counter, risk})
 		}
 	}
+	return assessed
 }
 
 // findDivergentMethods returns the methods of the lost calls that may duplicate a call of this database. A backup is a prefix of the
 // lost history. A forced replica may instead end with a log entry that its group never committed, and a later leader, whose
 // epoch the replica lacks, may have run the same function again.
-func (m *Machine) findDivergentMethods() map[string]bool {
-	if !m.recovery.isReplica && !m.recovery.isBackup {
+func (r *Recovery) findDivergentMethods() map[string]bool {
+	if !r.isReplica && !r.isBackup {
 		return nil
 	}
 	methods := map[string]bool{}
-	for _, lost := range sortFindings(m.recovery.findings[findingLostCall]) {
+	for _, lost := range sortFindings(r.findings[findingLostCall]) {
 		if !methods[lost.Method] {
-			hasEpoch, _ := m.containsPosition(base.Position{Epoch: lost.CallID.Epoch}) // The engine checks for a storage failure.
+			hasEpoch, _ := r.instance.ContainsPosition(base.Position{Epoch: lost.CallID.Epoch}) // The engine checks for a storage failure.
 			methods[lost.Method] = !hasEpoch
 		}
 	}
