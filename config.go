@@ -13,16 +13,38 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
-// Config configures a [Kernel]. Instance, Path, Directory and one of TLS and Insecure are
-// required. The zero value of every other field selects its default.
-type Config struct {
-	// Instance is this instance's name in Directory.
-	Instance string
-	// Path is the SQLite database file. It is created if it does not exist.
-	Path      string
-	Directory *Directory
-	// ListenAddress is the local address to bind. Default: the instance's address in Directory.
+// NodeConfig configures a [Node]. Name, DataDirectory, Directory, Setup and one of TLS and Insecure are required. The zero
+// value of every other field selects its default. The limits apply to each instance.
+type NodeConfig struct {
+	// Name is the node's entry in Directory. In a service with a DNS name, it is any name that no other node has, and stays
+	// with DataDirectory.
+	Name string
+	// Service is the service of the node. Default: that of its entry in Directory.
+	Service string
+	// DataDirectory holds the node's databases and its log. It is created if it does not exist. A node that has used [Open]
+	// with the Path DIRECTORY/NAME.db continues with the same files.
+	DataDirectory string
+	Directory     *Directory
+	// ListenAddress is the local address to bind. Default: the node's address in Directory, or the port of the service's DNS
+	// name on all interfaces.
 	ListenAddress string
+	// Host and Zone name the machine and the failure domain of a node that is found through DNS, so that replicas are spread
+	// over them. Default: its IP address, and none. A listed node has both in Directory.
+	Host, Zone string
+
+	// SchemaVersion is stored in each instance with the first write of Setup. A node with a lower version still holds a
+	// replica of that instance and votes, but never runs it.
+	SchemaVersion int
+	// Setup runs whenever the node takes an instance over, concurrently for different instances. It migrates the database and
+	// registers handlers and hooks; the node then starts the kernel. ctx ends when the kernel stops. After an error, another
+	// node gets the instance, and this one tries again after a backoff. The same happens if Setup commits nothing for 10
+	// seconds outside [Kernel.Migrate] while another node can run the instance. That timeout doubles with each attempt.
+	Setup func(ctx context.Context, k *Kernel) error
+	// ResultHooks lists each method that the service passes to [Method.Submit], also over HTTP, and for which Setup registers
+	// [Method.OnResult]. A node can submit before it has run Setup, and the call then waits for the hook even if a release
+	// without it runs the instance. Submit refuses such a method that is missing here with [ErrInvalidArgument].
+	ResultHooks []AnyMethod
+
 	// Resolver looks up the DNS names of services. Default: net.DefaultResolver.
 	Resolver *net.Resolver
 
@@ -82,9 +104,17 @@ type Config struct {
 	ShutdownGracePeriod time.Duration
 	// CacheBytes bounds the writer's page cache, which grows with its misses. Default: 16 MiB.
 	CacheBytes int
+
+	// Instance and Path are only for [Open] and [Recover]. Instance is the process's entry in Directory, and Path its SQLite
+	// file, which is created if it does not exist.
+	Instance, Path string
 }
 
-func (c *Config) validate() error {
+// Config is [NodeConfig] as [Open] and [Recover] take it: with Instance and Path, and without Name, Service, DataDirectory, Host,
+// Zone, SchemaVersion, Setup and ResultHooks.
+type Config = NodeConfig
+
+func (c *NodeConfig) validateCommonFields() error {
 	switch {
 	case c.Directory == nil:
 		return base.Errorf(CodeInvalidArgument, "Config.Directory is nil")
@@ -94,26 +124,6 @@ func (c *Config) validate() error {
 		return base.Errorf(CodeInvalidArgument, "Config.MaxPayloadBytes is %d; the limit is %d", c.MaxPayloadBytes, base.PayloadBytesCeiling)
 	}
 	return nil
-}
-
-func (c *Config) buildNodeOptions(ctx context.Context) (node.Options, error) {
-	if c.Path == "" {
-		return node.Options{}, base.Errorf(CodeInvalidArgument, "Config.Path is empty")
-	}
-	options, err := c.buildCommonOptions(ctx)
-	if err != nil {
-		return options, err
-	}
-	snapshot := c.Directory.getSnapshot()
-	self, ok := snapshot.GetNode(c.Instance)
-	if !ok {
-		return options, base.Errorf(CodeInvalidArgument, "Config.Instance %q is not in the directory", c.Instance)
-	}
-	if service, _ := snapshot.GetService(self.Service); service.Instances > 0 {
-		return options, base.Errorf(CodeInvalidArgument, `service %q sets "instances", so its nodes need OpenNode, not Open`, self.Service)
-	}
-	options.Self, options.Path, options.ListenAddress = self, c.Path, cmp.Or(c.ListenAddress, self.Address)
-	return options, checkDevelopment(options)
 }
 
 // checkDevelopment refuses Development on a node that looks like one of production.
@@ -127,9 +137,9 @@ func checkDevelopment(options node.Options) error {
 		`authority from "callkernel certs init --development". In production, unset it and run "callkernel init"`, options.ListenAddress)
 }
 
-// buildCommonOptions converts the fields that Config shares with NodeConfig.
-func (c *Config) buildCommonOptions(ctx context.Context) (options node.Options, err error) {
-	if err := c.validate(); err != nil {
+// buildCommonOptions converts the fields that apply to both OpenNode and Open.
+func (c *NodeConfig) buildCommonOptions(ctx context.Context) (options node.Options, err error) {
+	if err := c.validateCommonFields(); err != nil {
 		return options, err
 	}
 	options = node.Options{
@@ -152,7 +162,7 @@ func (c *Config) buildCommonOptions(ctx context.Context) (options node.Options, 
 	return options, err
 }
 
-func (c *Config) buildLimits(environment base.Environment) (base.Limits, error) {
+func (c *NodeConfig) buildLimits(environment base.Environment) (base.Limits, error) {
 	limits := base.NewDefaultLimits()
 	err := errors.Join(
 		overrideLimit(&limits.Retention, c.Retention, "Retention"),

@@ -5,8 +5,8 @@
 // the instance's own SQLite database and change in the same transaction as the service's tables.
 // Instances talk to each other directly; there is no broker and no shared store.
 //
-// A program declares each [Method], opens a kernel with [Open], creates its tables with
-// [Kernel.Migrate], registers handlers and hooks, and calls [Kernel.Start].
+// A program declares each [Method] and calls [OpenNode]. For each instance that the node runs,
+// NodeConfig.Setup creates the tables with [Kernel.Migrate], and registers handlers and hooks.
 //
 // # Transaction functions
 //

@@ -17,7 +17,9 @@ type Kernel struct {
 	responseCheckers sync.Map
 }
 
-// Open opens or creates the instance's database and listens for peers. It asks its witnesses and
+// Open is [OpenNode] for a process that runs only the instance of its own name, so that instance waits while the process is down.
+//
+// It opens or creates the instance's database and listens for peers. It asks its witnesses and
 // recent peers whether the database has lost commits, and waits at most a second for their answers.
 // ctx bounds Open only, not the life of the kernel.
 //
@@ -30,7 +32,7 @@ type Kernel struct {
 // majority answers within two seconds, Open returns a kernel whose methods wait for one. The first start of an instance
 // needs all of its replicas' nodes.
 func Open(ctx context.Context, config Config) (*Kernel, error) {
-	options, err := config.buildNodeOptions(ctx)
+	options, err := config.buildPinnedOptions(ctx)
 	if err != nil {
 		return nil, err
 	}

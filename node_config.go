@@ -3,10 +3,8 @@ package callkernel
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"net"
 	"path/filepath"
-	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
@@ -15,74 +13,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
-// NodeConfig configures a [Node]. Name, DataDirectory, Directory, Setup and one of TLS and Insecure are required. The zero
-// value of every other field selects its default.
-type NodeConfig struct {
-	// Name is the node's entry in Directory. In a service with a DNS name, it is any name that no other node has, and stays
-	// with DataDirectory.
-	Name string
-	// Service is the service of the node. Default: that of its entry in Directory.
-	Service string
-	// DataDirectory holds the node's databases and its log. It is created if it does not exist. A node that has used [Open]
-	// with the Path DIRECTORY/NAME.db continues with the same files.
-	DataDirectory string
-	Directory     *Directory
-	// ListenAddress is the local address to bind. Default: the node's address in Directory, or the port of the service's DNS
-	// name on all interfaces.
-	ListenAddress string
-	// Host and Zone name the machine and the failure domain of a node that is found through DNS, so that replicas are spread
-	// over them. Default: its IP address, and none. A listed node has both in Directory.
-	Host, Zone string
-
-	// SchemaVersion is stored in each instance with the first write of Setup. A node with a lower version still holds a
-	// replica of that instance and votes, but never runs it.
-	SchemaVersion int
-	// Setup runs whenever the node takes an instance over, concurrently for different instances. It migrates the database and
-	// registers handlers and hooks; the node then starts the kernel. ctx ends when the kernel stops. After an error, another
-	// node gets the instance, and this one tries again after a backoff. The same happens if Setup commits nothing for 10
-	// seconds outside [Kernel.Migrate] while another node can run the instance. That timeout doubles with each attempt.
-	Setup func(ctx context.Context, k *Kernel) error
-	// ResultHooks lists each method that the service passes to [Method.Submit], also over HTTP, and for which Setup registers
-	// [Method.OnResult]. A node can submit before it has run Setup, and the call then waits for the hook even if a release
-	// without it runs the instance. Submit refuses such a method that is missing here with [ErrInvalidArgument].
-	ResultHooks []AnyMethod
-
-	// The remaining fields are those of [Config]. The limits apply to each instance.
-	Resolver                *net.Resolver
-	TLS                     *TLSConfig
-	Insecure                bool
-	Development             bool
-	KeepOldFormats          bool
-	SecureDelete            bool
-	Archive                 *ArchiveConfig
-	Logger                  *slog.Logger
-	Interceptor             Interceptor
-	Retention               time.Duration
-	RetentionBytes          int64
-	IdempotencyKeyRetention time.Duration
-	FailureRetention        time.Duration
-	FailureRetentionBytes   int64
-	MaxPayloadBytes         int
-	MaxBacklogCalls         int
-	RejectionTimeout        time.Duration
-	ShutdownGracePeriod     time.Duration
-	CacheBytes              int
-}
-
-// getKernelConfig returns the fields that the node's kernels share.
-func (c NodeConfig) getKernelConfig() Config {
-	return Config{
-		Directory: c.Directory, ListenAddress: c.ListenAddress, Resolver: c.Resolver, TLS: c.TLS, Insecure: c.Insecure, Logger: c.Logger,
-		Interceptor: c.Interceptor, Retention: c.Retention, RetentionBytes: c.RetentionBytes, IdempotencyKeyRetention: c.IdempotencyKeyRetention,
-		FailureRetention: c.FailureRetention, FailureRetentionBytes: c.FailureRetentionBytes,
-		MaxPayloadBytes: c.MaxPayloadBytes, MaxBacklogCalls: c.MaxBacklogCalls, RejectionTimeout: c.RejectionTimeout,
-		ShutdownGracePeriod: c.ShutdownGracePeriod, CacheBytes: c.CacheBytes, Development: c.Development, KeepOldFormats: c.KeepOldFormats,
-		Archive: c.Archive, SecureDelete: c.SecureDelete,
-	}
-}
-
-func (c NodeConfig) validate() error {
+func (c *NodeConfig) validateNodeFields() error {
 	switch {
+	case c.Instance != "" || c.Path != "":
+		return base.Errorf(CodeInvalidArgument, "NodeConfig.Instance and Path are only for Open and Recover; OpenNode takes Name and DataDirectory")
 	case c.DataDirectory == "":
 		return base.Errorf(CodeInvalidArgument, "NodeConfig.DataDirectory is empty")
 	case c.Setup == nil:
@@ -98,12 +32,12 @@ func (c NodeConfig) validate() error {
 	return cmp.Or(base.ValidateName("node", c.Name), directory.ValidateZone(c.Zone), database.ValidatePath(c.DataDirectory))
 }
 
-func (c NodeConfig) buildNodeOptions(ctx context.Context) (node.Options, error) {
-	if err := c.validate(); err != nil {
+// buildNodeOptions converts the configuration of OpenNode.
+func (c *NodeConfig) buildNodeOptions(ctx context.Context) (node.Options, error) {
+	if err := c.validateNodeFields(); err != nil {
 		return node.Options{}, err
 	}
-	shared := c.getKernelConfig()
-	options, err := shared.buildCommonOptions(ctx)
+	options, err := c.buildCommonOptions(ctx)
 	if err != nil {
 		return options, err
 	}
@@ -133,4 +67,38 @@ func (c NodeConfig) buildNodeOptions(ctx context.Context) (node.Options, error) 
 		options.Self, options.ListenAddress = directory.Instance{Name: c.Name, Service: c.Service, Zone: c.Zone}, cmp.Or(c.ListenAddress, ":"+port)
 	}
 	return options, cmp.Or(err, checkDevelopment(options))
+}
+
+// buildPinnedOptions converts the configuration of Open and Recover, whose node runs only the instance of its own name.
+func (c *NodeConfig) buildPinnedOptions(ctx context.Context) (node.Options, error) {
+	if cmp.Or(c.Name, c.Service, c.DataDirectory, c.Host, c.Zone) != "" || c.SchemaVersion != 0 || c.Setup != nil || len(c.ResultHooks) > 0 {
+		return node.Options{}, base.Errorf(CodeInvalidArgument,
+			"Config.Name, Service, DataDirectory, Host, Zone, SchemaVersion, Setup and ResultHooks are only for OpenNode; unset them, or call that")
+	}
+	if c.Path == "" {
+		return node.Options{}, base.Errorf(CodeInvalidArgument, "Config.Path is empty")
+	}
+	options, err := c.buildCommonOptions(ctx)
+	if err != nil {
+		return options, err
+	}
+	snapshot := c.Directory.getSnapshot()
+	self, ok := snapshot.GetNode(c.Instance)
+	if !ok {
+		return options, base.Errorf(CodeInvalidArgument, "Config.Instance %q is not in the directory", c.Instance)
+	}
+	if service, _ := snapshot.GetService(self.Service); service.Instances > 0 {
+		return options, base.Errorf(CodeInvalidArgument, `service %q sets "instances", so its nodes need OpenNode, not Open`, self.Service)
+	}
+	options.Self, options.Path, options.ListenAddress = self, c.Path, cmp.Or(c.ListenAddress, self.Address)
+	return options, checkDevelopment(options)
+}
+
+// buildKernelConfig returns the configuration of one of the node's kernels, in the form that Open takes.
+func (c *NodeConfig) buildKernelConfig(instance, path string) Config {
+	config := *c
+	config.Name, config.Service, config.DataDirectory, config.Host, config.Zone = "", "", "", "", ""
+	config.SchemaVersion, config.Setup, config.ResultHooks = 0, nil, nil
+	config.Instance, config.Path = instance, path
+	return config
 }

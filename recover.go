@@ -78,7 +78,7 @@ func Recover(ctx context.Context, config Config, options RecoverOptions) (Recove
 	if err := applyRecoverDefaults(&options); err != nil {
 		return RecoveryReport{}, err
 	}
-	nodeOptions, err := config.buildNodeOptions(ctx)
+	nodeOptions, err := config.buildPinnedOptions(ctx)
 	if err != nil {
 		return RecoveryReport{}, err
 	}

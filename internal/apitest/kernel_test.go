@@ -23,6 +23,7 @@ func TestOpenRejectsInvalidConfig(t *testing.T) {
 	ctx, nodes := newCluster(t, "payments-1")
 	for expected, modify := range map[string]func(*callkernel.Config){
 		"Config.Path is empty":         func(c *callkernel.Config) { c.Path = "" },
+		"are only for OpenNode":        func(c *callkernel.Config) { c.SchemaVersion = 1 },
 		"Config.Directory is nil":      func(c *callkernel.Config) { c.Directory = nil },
 		`"docks-9" is not in the`:      func(c *callkernel.Config) { c.Instance = "docks-9" },
 		"one of Config.TLS":            func(c *callkernel.Config) { c.Insecure = false },

@@ -253,6 +253,7 @@ func TestOpenNodeRejectsInvalidConfig(t *testing.T) {
 	s := newNodeService(t, 1, callkernel.Service{})
 	for expectedText, change := range map[string]func(*callkernel.NodeConfig){
 		"DataDirectory is empty":    func(c *callkernel.NodeConfig) { c.DataDirectory = "" },
+		"are only for Open":         func(c *callkernel.NodeConfig) { c.Path = "payments.db" },
 		"Setup is nil":              func(c *callkernel.NodeConfig) { c.Setup = nil },
 		"SchemaVersion is negative": func(c *callkernel.NodeConfig) { c.SchemaVersion = -1 },
 		"is not in the directory":   func(c *callkernel.NodeConfig) { c.Name = "other" },
