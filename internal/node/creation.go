@@ -145,21 +145,23 @@ func (n *Node) listDatabaseFiles() ([]string, error) {
 	}), addStorageCode(err)
 }
 
-// openReplicasWithRestores opens the log, and records which database files are restores.
-func (n *Node) openReplicasWithRestores() error {
+// openReplicasWithRestores opens the log, and records which database files are restores. ownStatus, that of the instance
+// with the node's name, is the one that this record is based on. A replica forgets its group as soon as it finds another database.
+func (n *Node) openReplicasWithRestores() (ownStatus replication.Status, _ error) {
 	names, err := n.listDatabaseFiles()
 	if err != nil {
-		return err
+		return ownStatus, err
 	}
 	empty, err := n.classifyDatabaseFiles(names)
 	if err != nil {
-		return err
+		return ownStatus, err
 	}
 	if err := n.openReplicas(); err != nil {
-		return err
+		return ownStatus, err
 	}
 	n.update(func() {
 		n.readStatuses()
+		ownStatus = n.statuses[n.options.Self.Name]
 		n.formation.restored = slices.DeleteFunc(names, func(name string) bool {
 			// A group that this node was still forming may have begun with a restored file, so no empty one may replace it.
 			status := n.statuses[name]
@@ -172,5 +174,5 @@ func (n *Node) openReplicasWithRestores() error {
 			}
 		}
 	})
-	return nil
+	return ownStatus, nil
 }
