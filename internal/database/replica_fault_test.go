@@ -37,6 +37,8 @@ type simulatedGroup struct {
 	pendingChanges []byte
 	// isFaulty lets the disk fill up while the hook runs.
 	isFaulty bool
+	// usesSecureDelete applies from the next openLeader on.
+	usesSecureDelete bool
 }
 
 type simulatedMember struct {
@@ -143,6 +145,7 @@ func (g *simulatedGroup) openLeader() {
 	g.db, err = Open(Options{
 		Replica: replica, CommitHook: g.runHook, SliceBytes: world.DrawElement(g.random, 1<<10, 16<<10, 2<<20),
 		CacheBytes: world.DrawElement(g.random, 1, 1<<20), CheckpointPages: world.DrawElement(g.random, 1, 20, 1000),
+		SecureDelete: g.usesSecureDelete,
 	})
 	require.NoError(g.t, err)
 	requireIntegrity(g.t, g.db)

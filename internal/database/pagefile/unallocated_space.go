@@ -51,6 +51,8 @@ func clearUnallocatedSpace(page []byte) {
 	order.PutUint32(filler[4:], order.Uint32(filler[4:])+firstDelta-secondDelta)
 }
 
+// canClearPage stays false from the first large page number on, since the running transaction can store such numbers in any page.
 func (l *WriteLayer) canClearPage(number uint32) bool {
-	return l.ClearsUnallocatedSpace && max(l.pageCount, number) < maxClearedPageCount
+	l.ClearsUnallocatedSpace = l.ClearsUnallocatedSpace && max(l.pageCount, number) < maxClearedPageCount
+	return l.ClearsUnallocatedSpace
 }
