@@ -118,7 +118,8 @@ func TestWriteFixture(t *testing.T) {
 	caller.Exec("CREATE TABLE finished AS SELECT ? AS id", finishPackedCalls(t, caller))
 	caller.Stop()
 	callee.Exec("DELETE FROM effects")
-	startNode(caller, recordResults, recordReminders, handleSleepingParent(stepResult), func(k *callkernel.Kernel) {
+	tokens := make(chan string, 1)
+	startNode(caller, recordResults, recordReminders, handleSleepingParent(stepResult), handleFormat8Methods(tokens), func(k *callkernel.Kernel) {
 		refund.OnResult(k, func(context.Context, *callkernel.Tx, intResult) error { return errTransient })
 		callkernel.DeclareSchedule(k, callkernel.Schedule{Name: "yearly", Cron: "0 0 1 6 *"}, closeBooks) // Its first start is a gap.
 	})
@@ -136,7 +137,7 @@ func TestWriteFixture(t *testing.T) {
 	callee.Stop()
 
 	kerneltest.WaitUntil(t, "the callee is disconnected", func() bool { return !getPeerStats(caller, callee).Connected })
-	kerneltest.Call(caller, charge, backlogRequest)
+	kerneltest.Call(caller, charge, backlogRequest, callkernel.WithFairnessKey("tenant"))
 	kerneltest.Call(caller, charge, delayedRequest, callkernel.WithDelay(5*time.Minute))
 	kerneltest.Call(caller, charge, keyedRequest, callkernel.WithIdempotencyKey("key"))
 	kerneltest.Call(caller, archive, archiveRequest)
@@ -145,8 +146,9 @@ func TestWriteFixture(t *testing.T) {
 	kerneltest.Call(caller, book, 1)
 	setReminder(caller, 5*time.Minute, 1)
 	kerneltest.WaitUntil(t, "the parent sleeps", func() bool { return caller.QueryInt("SELECT count(*) FROM callkernel_steps") == 3 })
+	writeFormat8Records(t, caller, tokens)
 
-	for table := range strings.FieldsSeq("open_packs payloads backlog ordering timers children key_log") {
+	for table := range strings.FieldsSeq("open_packs payloads backlog ordering timers children key_log holds callbacks fairness rate_limits") {
 		query := "SELECT count(*) FROM callkernel_" + table
 		require.Positive(t, caller.QueryInt(query), table)
 	}
@@ -175,7 +177,7 @@ func finishFixture(t *testing.T, version int) {
 			return 0, insertEffect(ctx, tx, "annotate", request.ID)
 		})
 	})
-	startNode(caller, recordResults, recordReminders, handleSleepingParent(0), func(k *callkernel.Kernel) {
+	startNode(caller, recordResults, recordReminders, handleSleepingParent(0), handleFormat8Methods(nil), func(k *callkernel.Kernel) {
 		refund.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result intResult) error {
 			return insertEffect(ctx, tx, "refunded", result.Response/2)
 		})
@@ -187,6 +189,9 @@ func finishFixture(t *testing.T, version int) {
 	waitForEffects(t, caller, "refunded", makeRange(packedCallCount)...)
 	waitForEffects(t, caller, "charge", 1)
 	waitForEffects(t, caller, "reminder", 1)
+	if version >= 8 {
+		finishFormat8Records(t, caller)
+	}
 	require.NoError(t, caller.Kernel.DrainAndAbandonKeys(ctx))
 	waitForEffects(t, callee, "charge", charges...)
 	waitForEffects(t, callee, "refund", makeRange(packedCallCount)...)
