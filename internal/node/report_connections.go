@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -154,9 +155,18 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 	if source.receiveLoad(frame, n.getTime()) || n.receiveMove(frame) {
 		return
 	}
-	if err := t.decodeFrame(source, frame); err != nil {
-		conn.Close()
-		return
+	if !bytes.Equal(source.encoded, frame) {
+		previous, previousEncoded := source.report, source.encoded
+		err := t.decodeFrame(source, frame)
+		// The next tick reads the contacts. In an outage of another service, they change several times a second on every node.
+		previous.Contacts = source.report.Contacts
+		if isRecord := bytes.Equal(source.encoded, previousEncoded); isRecord || n.isQuiescent || !reflect.DeepEqual(&previous, &source.report) {
+			n.signal.Notify()
+		}
+		if err != nil {
+			conn.Close()
+			return
+		}
 	}
 	source.lastHeard, source.doubt = n.getTime(), noDoubt
 	sender := t.admitSender(source)
@@ -169,10 +179,6 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 
 // decodeFrame stores the report or the record of frame in source.
 func (t *memberTable) decodeFrame(source *reportConn, frame []byte) error {
-	if bytes.Equal(source.encoded, frame) {
-		return nil
-	}
-	t.node.signal.Notify()
 	if own := &t.node.record; bytes.Equal(frame, own.frame) { // Several nodes send each change.
 		source.record = new(own.Record)
 		return nil
