@@ -25,6 +25,8 @@ The changes were measured only together. The shares are from a profile of the fi
 | A cancel waits for its window before it builds its request | 23 MiB of heap per 50,000 waiting cancels, and three stack frames for the collector to scan |
 | The draft keeps the evicted call that it has read | A second read, 8% of the caller's writer |
 
+100,000 parents that end within 20 s took 38 s afterwards, with 816 MiB at the leader and a fresh p99 of 218 ms, in one run.
+
 ## Why two targets are missed
 
 **Time.** 30 s on three cores allow 225 µs per cancel for everything, clients included. The caller's writer alone needs about 100 µs, and the callee's 60. The profile is flat: restoring the evicted

@@ -8,6 +8,7 @@
   heartbeat, so it stayed the fastest. Each commit then waited for its hedge, whose delay of three mean commits grew by a quarter each time.
 - **Rule:** A follower to which Raft sends no new entries ranks behind all that get them.
 - **Result:** 20 s of the scenario on three cores of a busy machine, with tmpfs, alternately. The p99 of cancels was 36, 56 and 45 ms before, and 29 and 24 ms after. b445def9 had 23, 23, 24 and 29 ms.
+  Later, seeds 1 to 3 had 28, 40 and 27 ms, against 19, 27 and 35 ms.
 - **Test:** `TestRestartedFollowerDelaysNoCommit`, whose slowest call took 39 ms without the rule, and 9 ms with it.
 
 ## Other scenarios afterwards

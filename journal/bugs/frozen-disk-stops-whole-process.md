@@ -3,6 +3,7 @@
   `/proc/PID/task/*/syscall` found it. Afterwards no thread faulted in 40 freezes, and no `Submit` took over 1.1 s.
 - **Cost:** That ordinary system call in every commit woke the runtime's monitor thread: `sparse` took 6 to 10% more CPU, and `capacity` 4%. So a commit now asks `cachestat`, which cannot block,
   whether its pages of the WAL are still dirty, and probes only if not. A freeze cleans them all. No thread faulted in 14 more freezes, and the script passes. Before Linux 6.5, each commit still probes.
+  A run of `sparse` with 4,700 calls had 1,490 probes, those of its start included. The remaining CPU time was below the noise of a busy machine.
 - **Limit:** A thread still faults if the freeze cleans its page just after the check, or cleans the index before the WAL while a commit waits for its majority. So can one whose page is under writeback on a stalled device.
 - **Rejected:** The index in anonymous memory. By SQLite's design, another program that reads the database would build its own, see no lock on it, and read pages
   that a checkpoint overwrites. A `-shm` link to tmpfs fails, since SQLite opens that file with `O_NOFOLLOW`.
