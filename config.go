@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/node"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // NodeConfig configures a [Node]. Name, DataDirectory, Directory, Setup and one of TLS and Insecure are required. The zero
@@ -146,7 +147,7 @@ func (c *NodeConfig) buildCommonOptions(ctx context.Context) (options node.Optio
 		GetDirectory:    c.Directory.getSnapshot,
 		Subscribe:       c.Directory.subscribe,
 		Resolver:        c.Resolver,
-		Environment:     base.GetEnvironment(ctx),
+		Environment:     system.GetEnvironment(ctx),
 		Logger:          cmp.Or(c.Logger, slog.Default()),
 		Interceptor:     c.Interceptor,
 		IsDevelopment:   c.Development,

@@ -22,6 +22,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // reservedDiskBytes stays free for the node's commits while it holds the copy of a repair.
@@ -103,7 +104,7 @@ func (r *repair) receiveCopy(ctx context.Context, upload io.Reader) error {
 	}
 	defer r.limits.transferSlots.Release(1)
 	r.removeCopy()
-	freeBytes := base.NewSystemFileSystem(base.FileHooks{}).GetFreeBytes(filepath.Dir(r.copyPath))
+	freeBytes := system.NewFileSystem(base.FileHooks{}).GetFreeBytes(filepath.Dir(r.copyPath))
 	if freeBytes-reservedDiskBytes < r.request.CopyBytes {
 		return base.Errorf(base.CodeDiskFull, "the node has %d MiB of free space, and needs %d MiB to receive the copy; free some, "+
 			"or drop the tables that the script does not read from the copy and run VACUUM", freeBytes>>20, (r.request.CopyBytes+reservedDiskBytes)>>20)

@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 	"github.com/gulmarfreight/callkernel/internal/paging"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 const (
@@ -131,7 +132,7 @@ type instanceResponse struct {
 // The requests that it returns pass through the client, as JSON in a cursor.
 func ExposeQueryOnAll[Req, Resp any](query *callkernel.Query[Req, Resp], nextPage func(request Req, response Resp) (next Req, hasMore bool)) Route {
 	run := func(ctx context.Context, node *callkernel.Node, body *requestBody, start *cursor, timeout time.Duration) (page queryPage, err error) {
-		pager := &paging.Pager[Req, Resp]{Scheduler: base.NewSystemScheduler(), NextPage: nextPage}
+		pager := &paging.Pager[Req, Resp]{Scheduler: system.NewScheduler(), NextPage: nextPage}
 		pager.Fetch = func(ctx context.Context, page paging.Page[Req]) (Resp, error) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()

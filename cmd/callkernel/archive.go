@@ -15,6 +15,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/servicewide"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/s3archive"
 )
 
@@ -141,7 +142,7 @@ func (c *cli) surveyArchive(ctx context.Context, flags *archiveFlags, verifies b
 			humanize.IBytes(uint64(progress.ByteCount.Load())))
 	})
 	surveys := make([]archive.Survey, len(instances))
-	err = archive.RunForEach(ctx, base.NewSystemScheduler(), len(instances), surveyTaskCount, func(ctx context.Context, index int) (err error) {
+	err = archive.RunForEach(ctx, system.NewScheduler(), len(instances), surveyTaskCount, func(ctx context.Context, index int) (err error) {
 		defer progress.InstanceCount.Add(1)
 		surveys[index], err = reader.SurveyInstance(ctx, instances[index], noteVerified)
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/node"
 	"github.com/gulmarfreight/callkernel/internal/replication"
 	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // A backup waits for staleReplicaTimeout, so that an election does not fail it.
@@ -53,9 +54,9 @@ func (c *cli) replayLog(ctx context.Context) (isCurrent bool, _ error) {
 		return false, err
 	}
 	// The log is beside the path that the node was given, which can be a symbolic link or its target.
-	if err = node.ReplayLog(path, base.GetEnvironment(ctx)); errors.Is(err, replication.ErrNotInLog) {
+	if err = node.ReplayLog(path, system.GetEnvironment(ctx)); errors.Is(err, replication.ErrNotInLog) {
 		if target, linkErr := filepath.EvalSymlinks(path); linkErr == nil && target != path {
-			err = node.ReplayLog(target, base.GetEnvironment(ctx))
+			err = node.ReplayLog(target, system.GetEnvironment(ctx))
 		}
 	}
 	switch {

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
-	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/inspector"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // tokenVariable has no flag, because other users can read a process's arguments.
@@ -97,7 +97,7 @@ func (c *cli) describeMissingCredentials() string {
 
 func (s *session) openRemote(ctx context.Context) {
 	options := adminapi.RemoteOptions{
-		LookupHost: base.GetEnvironment(ctx).LookupHost, Timeout: s.timeout, Token: strings.TrimSpace(os.Getenv(tokenVariable)),
+		LookupHost: system.GetEnvironment(ctx).LookupHost, Timeout: s.timeout, Token: strings.TrimSpace(os.Getenv(tokenVariable)),
 	}
 	if options.LookupHost == nil {
 		options.LookupHost = net.DefaultResolver.LookupHost

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -115,7 +116,7 @@ func (c offsetClock) Now() base.Instant {
 func (d *deployment) restartAfterRefundTimeout(node *kerneltest.Node) {
 	d.stopNode(node)
 	for _, current := range d.Nodes {
-		current.Environment.Scheduler = offsetClock{base.NewSystemScheduler(), refundTimeout}
+		current.Environment.Scheduler = offsetClock{system.NewScheduler(), refundTimeout}
 	}
 	node.Start()
 }

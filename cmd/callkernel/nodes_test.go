@@ -28,6 +28,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/placement"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -122,11 +123,11 @@ func (d *nodeDeployment) startNodes(ctx context.Context, t *testing.T, directory
 
 func (d *nodeDeployment) startNode(index int, config callkernel.NodeConfig) {
 	ctx := d.tb.Context()
-	environment := base.Environment{LookupHost: base.GetEnvironment(ctx).LookupHost, WrapNetwork: func(network base.Network) base.Network {
+	environment := base.Environment{LookupHost: system.GetEnvironment(ctx).LookupHost, WrapNetwork: func(network base.Network) base.Network {
 		d.networks[index] = network
 		return network
 	}}
-	environment.ReportedDatabaseFormat, environment.AdjustLimits = base.GetEnvironment(ctx).ReportedDatabaseFormat, d.adjustLimits
+	environment.ReportedDatabaseFormat, environment.AdjustLimits = system.GetEnvironment(ctx).ReportedDatabaseFormat, d.adjustLimits
 	for _, adjust := range d.adjustments {
 		adjust(&config)
 	}
@@ -263,7 +264,7 @@ func TestProblemOfNodeDecidesExitCodeOfStatus(t *testing.T) {
 	config := d.nodes[follower].Config()
 	kerneltest.WaitUntil(t, "the record has the format", func() bool {
 		other := d.nodes[(follower+1)%3].Config()
-		stored, _ := membership.Load(base.GetEnvironment(t.Context()).FileSystem, other.DataDirectory+"/"+other.Name+".db.replicas")
+		stored, _ := membership.Load(system.GetEnvironment(t.Context()).FileSystem, other.DataDirectory+"/"+other.Name+".db.replicas")
 		return stored.Record.DatabaseFormat == record.FormatVersion
 	})
 	d.stopAtOnce(follower)

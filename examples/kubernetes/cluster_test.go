@@ -28,6 +28,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -175,7 +176,7 @@ func (c *cluster) writeDirectory() {
 func getPodIP(ordinal int) string { return fmt.Sprint("127.0.0.", 2+ordinal) }
 
 func (c *cluster) writeFile(name, content string) {
-	assert.NoError(c.t, base.ReplaceFile(filepath.Join(c.rootDirectory, name), []byte(content), 0o600))
+	assert.NoError(c.t, system.ReplaceFile(filepath.Join(c.rootDirectory, name), []byte(content), 0o600))
 }
 
 // update runs change with the mutex held.

@@ -16,6 +16,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/store"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -221,7 +222,7 @@ func TestOfflineRecoveryKeepsTheFormat(t *testing.T) {
 	copyFixtureFile(t, getFixturePath(store.FormatVersion-1, caller), caller.Config.Path)
 	_, err := callkernel.Recover(ctx, caller.Config, callkernel.RecoverOptions{Timeout: 100 * time.Millisecond, Force: true})
 	require.NoError(t, err)
-	db, err := database.Open(database.Options{Path: caller.Config.Path, Environment: base.GetEnvironment(ctx)})
+	db, err := database.Open(database.Options{Path: caller.Config.Path, Environment: system.GetEnvironment(ctx)})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, db.Close()) }()
 	_, snapshot, err := store.Open(db, store.Identity{Instance: caller.Config.Instance, Epoch: 1, MaxFormat: 1}, base.Limits{}, 0)

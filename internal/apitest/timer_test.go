@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -50,7 +51,7 @@ type steppedClock struct {
 
 // installClock takes effect at the node's next start.
 func installClock(node *kerneltest.Node) *steppedClock {
-	clock := &steppedClock{Scheduler: base.NewSystemScheduler(), node: node}
+	clock := &steppedClock{Scheduler: system.NewScheduler(), node: node}
 	node.Environment.Scheduler = clock
 	return clock
 }

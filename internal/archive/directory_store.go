@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 const (
@@ -65,7 +66,7 @@ func (d directoryStore) Put(_ context.Context, name string, data []byte) error {
 }
 
 func syncDirectory(directory string) error {
-	return base.NewSystemFileSystem(base.FileHooks{}).SyncDirectory(directory)
+	return system.NewFileSystem(base.FileHooks{}).SyncDirectory(directory)
 }
 
 // createDirectory is os.MkdirAll with a sync of each parent that it changes.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 const (
@@ -44,7 +45,7 @@ type Reader struct {
 // OpenReader fails with CodeWrongDatabase if the archive lacks the service, or has it only with another id.
 func OpenReader(ctx context.Context, options ReaderOptions) (*Reader, error) {
 	if options.Environment.Scheduler == nil {
-		options.Environment.Scheduler = base.NewSystemScheduler()
+		options.Environment.Scheduler = system.NewScheduler()
 	}
 	scheduler := options.Environment.Scheduler
 	r := &Reader{

@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func TestInstanceThatAnotherNodeListsIsNotDeleted(t *testing.T) {
 	store, err := NewDirectoryStore(t.TempDir())
 	require.NoError(t, err)
-	c, prefix := &client{store: store, scheduler: base.NewSystemScheduler()}, formatServicePrefix("payments", "1")
+	c, prefix := &client{store: store, scheduler: system.NewScheduler()}, formatServicePrefix("payments", "1")
 	added := c.selectInstance(prefix, "payments-2")
 	_, err = c.putContent(t.Context(), added.formatManifestName(baseName{}), &manifest{})
 	require.NoError(t, err)

@@ -3,12 +3,6 @@ package base
 import (
 	"errors"
 	"io"
-	"io/fs"
-	"os"
-
-	"github.com/gofrs/flock"
-
-	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
 // FileMode keeps payloads private.
@@ -54,6 +48,16 @@ type File interface {
 	Size() (int64, error)
 }
 
+// LogFile is a File with a cheaper way to write durably. Calls of WriteSynced and Close must not overlap.
+type LogFile interface {
+	File
+	// GetBlockBytes returns the size of the blocks that a power loss during a write can damage as a whole.
+	GetBlockBytes() int
+	// WriteSynced is like WriteAt followed by Sync, but need not make earlier writes durable. It is fastest when it
+	// overwrites whole blocks. It fails if the file no longer has its path.
+	WriteSynced(data []byte, offset int64) error
+}
+
 // FileHooks injects faults into the I/O of one kernel or node. A nil hook is skipped.
 type FileHooks struct {
 	// BeforeWrite precedes each write. An error fails it.
@@ -62,14 +66,16 @@ type FileHooks struct {
 	BeforeSync func(path string) error
 }
 
-func (h FileHooks) runBeforeWrite(path string, offset int64, length int) error {
+// RunBeforeWrite calls BeforeWrite, if that is set.
+func (h FileHooks) RunBeforeWrite(path string, offset int64, length int) error {
 	if h.BeforeWrite == nil {
 		return nil
 	}
 	return h.BeforeWrite(path, offset, length)
 }
 
-func (h FileHooks) runBeforeSync(path string) error {
+// RunBeforeSync calls BeforeSync, if that is set.
+func (h FileHooks) RunBeforeSync(path string) error {
 	if h.BeforeSync == nil {
 		return nil
 	}
@@ -81,96 +87,28 @@ func (h FileHooks) WrapFile(file File, path string) File {
 	if h.BeforeWrite == nil && h.BeforeSync == nil {
 		return file
 	}
-	return hookedFile{File: file, hooks: h, path: path}
+	return HookedFile{File: file, hooks: h, path: path}
 }
 
-type hookedFile struct {
+// HookedFile is a File with FileHooks.
+type HookedFile struct {
 	File
 	hooks FileHooks
 	path  string
 }
 
-func (f hookedFile) WriteAt(data []byte, offset int64) (int, error) {
-	if err := f.hooks.runBeforeWrite(f.path, offset, len(data)); err != nil {
+// WriteAt follows the hook BeforeWrite.
+func (f HookedFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := f.hooks.RunBeforeWrite(f.path, offset, len(data)); err != nil {
 		return 0, err
 	}
 	return f.File.WriteAt(data, offset)
 }
 
-func (f hookedFile) Sync() error {
-	if err := f.hooks.runBeforeSync(f.path); err != nil {
+// Sync follows the hook BeforeSync.
+func (f HookedFile) Sync() error {
+	if err := f.hooks.RunBeforeSync(f.path); err != nil {
 		return err
 	}
 	return f.File.Sync()
-}
-
-type systemFileSystem struct {
-	hooks FileHooks
-	// space keeps the periodic GetFreeBytes of a node from waking the runtime's monitor thread.
-	space *rawio.SpaceReader
-}
-
-// NewSystemFileSystem returns the operating system's files, with hooks applied to each.
-func NewSystemFileSystem(hooks FileHooks) FileSystem {
-	return systemFileSystem{hooks: hooks, space: new(rawio.SpaceReader)}
-}
-
-func (s systemFileSystem) OpenFile(path string) (File, error) {
-	return s.openWithFlags(path, os.O_RDWR)
-}
-
-func (s systemFileSystem) CreateFile(path string) (File, error) {
-	return s.openWithFlags(path, os.O_RDWR|os.O_CREATE)
-}
-
-func (s systemFileSystem) openWithFlags(path string, flags int) (File, error) {
-	file, err := os.OpenFile(path, flags, FileMode)
-	if err != nil {
-		return nil, err
-	}
-	return s.hooks.WrapFile(systemFile{file}, path), nil
-}
-
-func (systemFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
-
-func (systemFileSystem) Remove(path string) error { return os.Remove(path) }
-
-func (systemFileSystem) CreateDirectory(path string) error { return os.MkdirAll(path, 0o700) }
-
-func (systemFileSystem) ListDirectory(path string) ([]string, error) {
-	entries, err := os.ReadDir(path)
-	names := make([]string, len(entries))
-	for index, entry := range entries {
-		names[index] = entry.Name()
-	}
-	return names, err
-}
-
-func (systemFileSystem) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-func (systemFileSystem) LockFile(path string) (io.Closer, error) {
-	lock := flock.New(path, flock.SetPermissions(FileMode))
-	switch isLocked, err := lock.TryLock(); {
-	case err != nil:
-		return nil, err
-	case !isLocked:
-		return nil, &fs.PathError{Op: "lock", Path: path, Err: ErrFileLocked}
-	}
-	return lock, nil
-}
-
-type systemFile struct{ *os.File }
-
-func (f systemFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
 }

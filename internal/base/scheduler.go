@@ -3,7 +3,6 @@ package base
 import (
 	"context"
 	"math"
-	"runtime"
 	"time"
 )
 
@@ -93,44 +92,4 @@ func WithTimeout(parent context.Context, scheduler Scheduler, timeout time.Durat
 func WaitWithTimeout(ctx context.Context, scheduler Scheduler, signal Signal, timeout time.Duration) error {
 	defer scheduler.AfterFunc(timeout, signal.Notify).Stop()
 	return signal.Wait(ctx)
-}
-
-type systemScheduler struct{ origin time.Time }
-
-// NewSystemScheduler returns the scheduler that uses goroutines and the system clocks.
-func NewSystemScheduler() Scheduler { return systemScheduler{origin: time.Now().Add(-time.Second)} }
-
-func (s systemScheduler) Now() Instant {
-	now := time.Now()
-	return Instant{Wall: WallTime(now.UnixNano()), Monotonic: now.Sub(s.origin)}
-}
-
-func (systemScheduler) Go(task func()) { go task() }
-
-func (systemScheduler) ExitTask() { runtime.Goexit() }
-
-func (systemScheduler) NewSignal() Signal { return make(channelSignal, 1) }
-
-func (systemScheduler) Sleep(duration time.Duration) { time.Sleep(duration) }
-
-func (systemScheduler) AfterFunc(delay time.Duration, callback func()) Alarm {
-	return time.AfterFunc(delay, callback)
-}
-
-type channelSignal chan struct{}
-
-func (s channelSignal) Notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s channelSignal) Wait(ctx context.Context) error {
-	select {
-	case <-s:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

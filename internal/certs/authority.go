@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/textfile"
 )
 
@@ -164,13 +165,13 @@ func readKeyPair(certFile, keyFile string) (pair KeyPair, err error) {
 
 // WriteFiles creates or atomically replaces each file. Only the owner can read keyFile.
 func (p KeyPair) WriteFiles(certFile, keyFile string) error {
-	if err := base.ReplaceFile(keyFile, p.KeyPEM, keyFileMode); err != nil {
+	if err := system.ReplaceFile(keyFile, p.KeyPEM, keyFileMode); err != nil {
 		return err
 	}
-	return base.ReplaceFile(certFile, p.CertPEM, certFileMode)
+	return system.ReplaceFile(certFile, p.CertPEM, certFileMode)
 }
 
 // WriteCertFile creates or atomically replaces certFile, without writing the key.
 func (p KeyPair) WriteCertFile(certFile string) error {
-	return base.ReplaceFile(certFile, p.CertPEM, certFileMode)
+	return system.ReplaceFile(certFile, p.CertPEM, certFileMode)
 }

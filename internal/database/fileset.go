@@ -10,6 +10,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // The suffixes of the files beside a database.
@@ -39,10 +40,10 @@ func newFileSet(path string, environment base.Environment) (files fileSet, err e
 	}
 	files = fileSet{FileSystem: environment.FileSystem, path: path, scheduler: environment.Scheduler, hooks: environment.FileHooks, vfs: environment.VFS}
 	if files.FileSystem == nil {
-		files.FileSystem = base.NewSystemFileSystem(files.hooks)
+		files.FileSystem = system.NewFileSystem(files.hooks)
 	}
 	if files.scheduler == nil {
-		files.scheduler = base.NewSystemScheduler()
+		files.scheduler = system.NewScheduler()
 	}
 	if files.vfs != "" {
 		files.memoryIndex = &sqlite.MemoryIndex{}
@@ -93,11 +94,11 @@ func (f fileSet) getOptions(access sqlite.Access, layer sqlite.Layer) sqlite.Opt
 func (f fileSet) openWAL() (base.File, error) { return f.OpenFile(f.path + walSuffix) }
 
 // openUnsyncedWAL opens a WAL to which commits write without a sync.
-func (f fileSet) openUnsyncedWAL(syncs *base.SyncTracker) (base.File, error) {
+func (f fileSet) openUnsyncedWAL(syncs *system.SyncTracker) (base.File, error) {
 	if f.vfs != "" {
 		return f.openWAL()
 	}
-	return base.OpenMappedFile(f.path+walSuffix, f.hooks, syncs)
+	return system.OpenMappedFile(f.path+walSuffix, f.hooks, syncs)
 }
 
 // runWithoutLayer calls use with a connection that neither verifies nor stores checksums, and that syncs. It repeats

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // misreadingFileSystem flips one bit in the result of one read, and leaves the files intact.
@@ -46,7 +47,7 @@ func TestTransientReadErrorIsNeverStored(t *testing.T) {
 	for _, flippedOffset := range []int{18, 47, 1000} {
 		for _, isRecovering := range []bool{false, true} {
 			for readNumber, hasMisread := 1, true; hasMisread; readNumber++ {
-				fileSystem := &misreadingFileSystem{FileSystem: base.NewSystemFileSystem(base.FileHooks{}), flippedOffset: flippedOffset}
+				fileSystem := &misreadingFileSystem{FileSystem: system.NewFileSystem(base.FileHooks{}), flippedOffset: flippedOffset}
 				options := ReplicaOptions{Environment: base.Environment{FileSystem: fileSystem}}
 				follower := openTestReplica(t, &options)
 				require.NoError(t, follower.Apply(leader.log[:firstCount]))

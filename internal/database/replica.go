@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // Position identifies a state of a replicated database by the caller's log index and the checksum of all pages.
@@ -73,11 +74,11 @@ type Replica struct {
 	files    fileSet
 	lock     io.Closer
 	file     *pagefile.ReplicaFile
-	presence base.FilePresence
+	presence system.FilePresence
 	// currentLock is nil unless MarkCurrent holds it.
 	currentLock io.Closer
 	// walSyncs is shared with the WAL of the DB to which the file is lent.
-	walSyncs       base.SyncTracker
+	walSyncs       system.SyncTracker
 	operationCount atomic.Int32
 
 	// uncertainUntil is the highest index whose bytes the file may already hold. It is unknown after a crash.

@@ -8,6 +8,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // maxForeignBytes bounds the pages of another program that a replica commits as one entry.
@@ -86,7 +87,7 @@ func (r *Replica) openFile() (label pagefile.Label, err error) {
 	if err == nil && header.IsDatabase() && header.HasLabel() {
 		label, err = header.GetLabel()
 	}
-	r.file = pagefile.NewReplicaFile(base.EnableWriteback(file), header.GetPageBytes(), label)
+	r.file = pagefile.NewReplicaFile(system.EnableWriteback(file), header.GetPageBytes(), label)
 	return label, err
 }
 

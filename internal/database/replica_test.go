@@ -14,6 +14,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database/sqlite"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // testLeader is a replica on the operating system's files whose hook appends to log.
@@ -109,7 +110,7 @@ func (c *directorySyncCounter) SyncDirectory(path string) error {
 }
 
 func TestOnlyCreationOfReplicaSyncsItsDirectory(t *testing.T) {
-	files := &directorySyncCounter{FileSystem: base.NewSystemFileSystem(base.FileHooks{})}
+	files := &directorySyncCounter{FileSystem: system.NewFileSystem(base.FileHooks{})}
 	replica := openTestReplica(t, &ReplicaOptions{Environment: base.Environment{FileSystem: files}})
 	require.Positive(t, files.syncCount)
 	files.syncCount = 0

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/yamlfile"
 )
 
@@ -85,7 +86,7 @@ func loadLockState(directoryPath, service string, previous LockState) LockState 
 
 // SaveLock replaces the file of lock beside the directory file atomically.
 func SaveLock(directoryPath string, lock *Lock) error {
-	return base.ReplaceFile(GetLockPath(directoryPath, lock.Service), lock.Marshal(), lockFileMode)
+	return system.ReplaceFile(GetLockPath(directoryPath, lock.Service), lock.Marshal(), lockFileMode)
 }
 
 // validateFields returns the key and the cause of the first error.

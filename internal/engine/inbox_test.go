@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func TestInboxHoldsWritingInputsUntilHoldEnd(t *testing.T) {
@@ -30,7 +30,7 @@ func TestInboxHoldsWritingInputsUntilHoldEnd(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				scheduler := base.NewSystemScheduler()
+				scheduler := system.NewScheduler()
 				b, start := newInbox(scheduler), scheduler.Now().Monotonic
 				b.setHoldEnd(start + hold)
 				for range testCase.repeatCount {

@@ -12,6 +12,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // hasStoredFormat reports whether all instances run, and their databases have the format expected.
@@ -80,7 +81,7 @@ func TestSingleCopyThatMissedTheOpeningOfTheGateCatchesUp(t *testing.T) {
 	s.waitUntil("the service has an id", func() bool { return s.countKernels() == 3 && s.loadRecord(2).Deployment != 0 })
 	s.abortNodes(0, 2)
 	directory := s.configs[2].DataDirectory + "/ledger-2.db.replicas"
-	fileSystem := base.GetEnvironment(s.ctx).FileSystem
+	fileSystem := system.GetEnvironment(s.ctx).FileSystem
 	staleFile, err := membership.Load(fileSystem, directory)
 	require.NoError(t, err)
 	s.configs[0].KeepOldFormats = false

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -47,7 +48,7 @@ func BenchmarkKeyStorage(b *testing.B) {
 	charge := callkernel.NewMethod[paddedCharge, string]("payments", "charge")
 	for _, dailyCalls := range []int{200_000, 4_838_400} {
 		b.Run(fmt.Sprint("daily_calls=", dailyCalls), func(b *testing.B) {
-			cluster, clock := kerneltest.NewCluster(b, "booking-1", "payments-1"), &advancedClock{Scheduler: base.NewSystemScheduler()}
+			cluster, clock := kerneltest.NewCluster(b, "booking-1", "payments-1"), &advancedClock{Scheduler: system.NewScheduler()}
 			cluster.Context = b.Context()
 			caller, callee := cluster.Nodes[0], cluster.Nodes[1]
 			caller.Environment.Scheduler, callee.Environment.Scheduler = clock, clock

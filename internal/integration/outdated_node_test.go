@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func TestNodeThatCannotReadTheFormatStopsTheRollout(t *testing.T) {
@@ -18,7 +19,7 @@ func TestNodeThatCannotReadTheFormatStopsTheRollout(t *testing.T) {
 	s := newLedgerService(t, 3, listedLedger)
 	s.formService(0, 1, 2)
 	s.waitUntil("the record has the format", func() bool {
-		stored, _ := membership.Load(base.GetEnvironment(s.ctx).FileSystem, s.configs[0].DataDirectory+"/ledger-0.db.replicas")
+		stored, _ := membership.Load(system.GetEnvironment(s.ctx).FileSystem, s.configs[0].DataDirectory+"/ledger-0.db.replicas")
 		return stored.Record.DatabaseFormat == record.FormatVersion
 	})
 	// A node that has never been ready would report the outage instead of the first by name.
@@ -37,7 +38,7 @@ func TestNodeThatCannotReadTheFormatStopsTheRollout(t *testing.T) {
 
 func (s *ledgerService) loadRecord(index int) membership.Record {
 	config := s.configs[index]
-	stored, _ := membership.Load(base.GetEnvironment(s.ctx).FileSystem, config.DataDirectory+"/"+config.Name+".db.replicas")
+	stored, _ := membership.Load(system.GetEnvironment(s.ctx).FileSystem, config.DataDirectory+"/"+config.Name+".db.replicas")
 	return stored.Record
 }
 

@@ -10,13 +10,14 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // newRemovalService returns a service of one instance with a short AckDelay, for which a drain waits after a call of the instance to itself.
 func newRemovalService(t *testing.T) *ledgerService {
 	s := newLedgerService(t, 1, callkernel.Service{Replicas: 1})
 	s.publishNodes(0)
-	environment := base.GetEnvironment(s.ctx)
+	environment := system.GetEnvironment(s.ctx)
 	environment.AdjustLimits = func(limits *base.Limits) { limits.AckDelay = 100 * time.Millisecond }
 	s.ctx = base.WithEnvironment(s.ctx, environment)
 	return s

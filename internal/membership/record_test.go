@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func drawRecord(random *rand.Rand) (record Record) {
@@ -97,13 +98,13 @@ var fixture = Stored{Node: "trucks-1", Layout: "trucks (4 keyed instances)", Rec
 func TestFileOfFormat1IsRead(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/format-1")))
-	loaded, err := Load(base.NewSystemFileSystem(base.FileHooks{}), directory)
+	loaded, err := Load(system.NewFileSystem(base.FileHooks{}), directory)
 	require.NoError(t, err)
 	require.Equal(t, fixture, loaded)
 }
 
 func TestLoadNeverReturnsADamagedRecord(t *testing.T) {
-	files, directory := base.NewSystemFileSystem(base.FileHooks{}), t.TempDir()
+	files, directory := system.NewFileSystem(base.FileHooks{}), t.TempDir()
 	_, err := Load(files, directory)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	require.NoError(t, Save(files, directory, fixture))

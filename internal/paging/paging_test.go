@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func TestPagerReturnsEachPageOnceWithBoundedState(t *testing.T) {
 	pager := Pager[int, int]{
-		Scheduler: base.NewSystemScheduler(),
+		Scheduler: system.NewScheduler(),
 		Fetch: func(_ context.Context, page Page[int]) (int, error) {
 			if page == (Page[int]{"7", 1}) {
 				return -1, errors.New("the instance is down")
@@ -39,7 +39,7 @@ func TestPagerReturnsEachPageOnceWithBoundedState(t *testing.T) {
 
 func TestDiscardWaitsForActiveFetches(t *testing.T) {
 	var endedCount atomic.Int32
-	pager := Pager[int, int]{Scheduler: base.NewSystemScheduler(), Instances: []string{"a", "b"}}
+	pager := Pager[int, int]{Scheduler: system.NewScheduler(), Instances: []string{"a", "b"}}
 	pager.Fetch = func(ctx context.Context, _ Page[int]) (int, error) {
 		<-ctx.Done()
 		endedCount.Add(1)

@@ -23,6 +23,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
 	"github.com/gulmarfreight/callkernel/internal/database/pagefile"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 var writesFixture = flag.Bool("write-fixture", false, "rewrite the fixtures of the current log and protocol versions")
@@ -155,7 +156,7 @@ func (silentNetwork) Close() error                             { return nil }
 
 // openLog opens node a of service payments on a log with content.
 func openLog(t testing.TB, content []byte, edit func(*Options)) (*Node, error) {
-	directory, environment := t.TempDir(), base.GetEnvironment(t.Context())
+	directory, environment := t.TempDir(), system.GetEnvironment(t.Context())
 	require.NoError(t, os.WriteFile(filepath.Join(directory, logFileNames[0]), content, 0o600))
 	options := Options{
 		Name: "a", Service: "payments", Environment: environment, Logger: slog.New(slog.DiscardHandler), Network: silentNetwork{},
@@ -213,7 +214,7 @@ func TestBatchesEndWithABlock(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, node.Close())
 	}
-	opened, err := base.NewSystemFileSystem(base.FileHooks{}).CreateLogFile(filepath.Join(directory, logFileNames[0]))
+	opened, err := system.NewFileSystem(base.FileHooks{}).CreateLogFile(filepath.Join(directory, logFileNames[0]))
 	require.NoError(t, err)
 	defer opened.Close()
 	file, batchCount := logFile{LogFile: opened}, 0

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // FuzzLogRecords gives the records a valid checksum, so that they reach the decoder and the groups.
@@ -57,7 +58,7 @@ func FuzzSnapshots(f *testing.F) {
 	f.Add(uint16(200), []byte{1, 2, 3}, []byte{isFirstPart | isLastPart, 1, 2, 3})
 	f.Fuzz(func(t *testing.T, offset uint16, edit, entry []byte) {
 		directory := t.TempDir()
-		storage := NewFileStorage(base.GetEnvironment(t.Context()), func(instance string) string { return filepath.Join(directory, instance) })
+		storage := NewFileStorage(system.GetEnvironment(t.Context()), func(instance string) string { return filepath.Join(directory, instance) })
 		version, original := readWholeSnapshot(t, storage, "source")
 		pages := bytes.Clone(original)
 		copy(pages[int(offset)%len(pages):], edit)
@@ -101,7 +102,7 @@ func readWholeSnapshot(t *testing.T, storage Storage, instance string) (Version,
 
 func TestDamagedPageIsNotReadForSnapshot(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "replica.db")
-	opened, err := NewFileStorage(base.GetEnvironment(t.Context()), func(string) string { return path }).Open("damaged", Version{})
+	opened, err := NewFileStorage(system.GetEnvironment(t.Context()), func(string) string { return path }).Open("damaged", Version{})
 	require.NoError(t, err)
 	defer opened.Close()
 	require.NoError(t, opened.FinishRecovery())

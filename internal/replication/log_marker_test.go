@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func TestSoleVoterRefusesZeroedLastCommitWithoutRestartProof(t *testing.T) {
@@ -46,7 +47,7 @@ func TestFailedMarkerIsRepeatedWithoutItsBatch(t *testing.T) {
 	var remainingSyncCount atomic.Int32
 	directory := t.TempDir()
 	node, err := openSoleVoterLog(t, directory, func(options *Options) {
-		options.Environment.FileSystem = base.NewSystemFileSystem(base.FileHooks{BeforeSync: func(path string) error {
+		options.Environment.FileSystem = system.NewFileSystem(base.FileHooks{BeforeSync: func(path string) error {
 			if filepath.Base(path) == logFileNames[1] && remainingSyncCount.Add(-1) == 0 {
 				return syscall.EIO
 			}

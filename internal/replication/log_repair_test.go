@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // The fixture is the result of buildDirectoryAfterPowerLoss at b445def9.
@@ -17,7 +18,7 @@ func TestSoleVoterRepairsLastBatchFromParity(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/parity")))
 	path := filepath.Join(directory, logFileNames[1])
-	opened, err := base.NewSystemFileSystem(base.FileHooks{}).CreateLogFile(path)
+	opened, err := system.NewFileSystem(base.FileHooks{}).CreateLogFile(path)
 	require.NoError(t, err)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 type read struct {
@@ -28,7 +29,7 @@ func (w *Writer) Confirm(ctx context.Context) error {
 	n.waitingCount++
 	n.unlock()
 	err := waiting.signal.Wait(ctx)
-	base.EnsurePreemption(n.scheduler)
+	system.EnsurePreemption(n.scheduler)
 	n.mutex.Lock()
 	n.waitingCount--
 	switch {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func TestFileOnTmpfsProvesRestartButNotRollback(t *testing.T) {
@@ -20,7 +21,7 @@ func TestFileOnTmpfsProvesRestartButNotRollback(t *testing.T) {
 	logPath := filepath.Join(directory, logFileNames[1])
 	countProvedStarts := func() uint64 {
 		node, err := openLog(t, nil, func(options *Options) {
-			options.Environment = base.GetEnvironment(base.WithEnvironment(t.Context(), base.Environment{RestartProofDirectory: proofDirectory}))
+			options.Environment = system.GetEnvironment(base.WithEnvironment(t.Context(), base.Environment{RestartProofDirectory: proofDirectory}))
 			options.LogDirectory = directory
 			options.Storage = NewFileStorage(options.Environment, func(string) string { return filepath.Join(directory, "replica.db") })
 		})

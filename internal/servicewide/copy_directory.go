@@ -12,6 +12,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // IncompleteMarker is the name of a file in the directory of a backup or of restored copies, until that has every instance. The file lists them.
@@ -26,7 +27,7 @@ func getPartialCopyPath(directory, instance string) string {
 }
 
 func syncDirectory(path string) error {
-	return base.NewSystemFileSystem(base.FileHooks{}).SyncDirectory(path)
+	return system.NewFileSystem(base.FileHooks{}).SyncDirectory(path)
 }
 
 // lockCopyDirectory returns the marker, which it creates before any other file, and passes to updateMarker. It removes the partial files of an

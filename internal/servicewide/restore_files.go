@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 const (
@@ -70,7 +71,7 @@ func (r *FileRestore) Plan(ctx context.Context) (byteCount int64, err error) {
 // planMissingStates returns the error of the first instance that has one, and counts the others.
 func (r *FileRestore) planMissingStates(ctx context.Context) error {
 	errs := make([]error, len(r.Instances))
-	if err := archive.RunForEach(ctx, base.NewSystemScheduler(), len(r.Instances), planTaskCount, func(ctx context.Context, index int) error {
+	if err := archive.RunForEach(ctx, system.NewScheduler(), len(r.Instances), planTaskCount, func(ctx context.Context, index int) error {
 		if r.plans[index] == nil {
 			r.plans[index], errs[index] = r.Reader.PlanRestore(ctx, archive.Target{Instance: r.Instances[index], At: r.At, AllowsEarlier: r.AllowsEarlier})
 		}
@@ -97,7 +98,7 @@ func (r *FileRestore) planMissingStates(ctx context.Context) error {
 func (r *FileRestore) restoreEach(
 	ctx context.Context, directory string, isDone func(instance string) bool, use func(instance, path string) error,
 ) error {
-	return archive.RunForEach(ctx, base.NewSystemScheduler(), len(r.plans), restoreTaskCount, func(ctx context.Context, index int) error {
+	return archive.RunForEach(ctx, system.NewScheduler(), len(r.plans), restoreTaskCount, func(ctx context.Context, index int) error {
 		instance, plan := r.Instances[index], r.plans[index]
 		defer r.Progress.InstanceCount.Add(1)
 		if isDone(instance) {

@@ -14,6 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/placement"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 const (
@@ -117,7 +118,7 @@ func (r *ServiceRestore) newNotLostError() error {
 func (r *ServiceRestore) runStep(ctx context.Context, step string, count, taskCount int, run func(ctx context.Context, index int) error) error {
 	r.step.Store(&step)
 	r.doneCount.Store(int64(len(r.Instances) - count))
-	return archive.RunForEach(ctx, base.NewSystemScheduler(), count, taskCount, func(ctx context.Context, index int) error {
+	return archive.RunForEach(ctx, system.NewScheduler(), count, taskCount, func(ctx context.Context, index int) error {
 		defer r.doneCount.Add(1)
 		return run(ctx, index)
 	})

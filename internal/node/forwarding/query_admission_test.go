@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse(t *testing.T) {
-	admission, scheduler := newQueryAdmission(), base.NewSystemScheduler()
+	admission, scheduler := newQueryAdmission(), system.NewScheduler()
 	for range minRunningQueryCount {
 		require.NoError(t, admission.acquireSlot(t.Context(), scheduler, time.Hour))
 	}
@@ -47,7 +47,7 @@ func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse(t *testing.
 func fillAdmission(admission *queryAdmission) (count int) {
 	endedCtx, cancel := context.WithCancel(context.Background())
 	cancel()
-	for count < 100 && admission.acquireSlot(endedCtx, base.NewSystemScheduler(), time.Hour) == nil {
+	for count < 100 && admission.acquireSlot(endedCtx, system.NewScheduler(), time.Hour) == nil {
 		count++
 	}
 	return count
@@ -60,13 +60,13 @@ func TestBurstAfterSmallResponsesGrowsOnlyWithItsOwnResponses(t *testing.T) {
 		admission.releaseSlot()
 	}
 	for range 100 {
-		require.NoError(t, admission.acquireSlot(t.Context(), base.NewSystemScheduler(), time.Hour))
+		require.NoError(t, admission.acquireSlot(t.Context(), system.NewScheduler(), time.Hour))
 		respond(1)
 	}
 	require.Equal(t, minRunningQueryCount, fillAdmission(admission))
 	respond(1)
 	require.Equal(t, 2, fillAdmission(admission))
-	require.NoError(t, admission.acquireSlot(t.Context(), base.NewSystemScheduler(), time.Millisecond), "a quarter of its timeout has passed")
+	require.NoError(t, admission.acquireSlot(t.Context(), system.NewScheduler(), time.Millisecond), "a quarter of its timeout has passed")
 	respond(maxResponseEstimateBytes)
 	require.Zero(t, fillAdmission(admission))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // remoteHost has its instances at the node "leader".
@@ -19,7 +20,7 @@ func (remoteHost) GetLeader(string) Leader { return Leader{Node: "leader", IsRea
 func (remoteHost) ParksWaits(string) bool { return true }
 
 func newConnectedForwarder() (*Forwarder, *congestedConn) {
-	f, conn := New(remoteHost{}, Options{Scheduler: base.NewSystemScheduler()}), &congestedConn{frames: make(chan []byte, 1024)}
+	f, conn := New(remoteHost{}, Options{Scheduler: system.NewScheduler()}), &congestedConn{frames: make(chan []byte, 1024)}
 	f.requests.conns["leader"] = conn
 	return f, conn
 }

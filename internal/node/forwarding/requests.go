@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 const (
@@ -129,7 +130,7 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 		if err := base.WaitWithTimeout(ctx, f.scheduler, pending.signal, delay); err != nil {
 			return newFailure(err)
 		}
-		base.EnsurePreemption(f.scheduler)
+		system.EnsurePreemption(f.scheduler)
 	}
 }
 

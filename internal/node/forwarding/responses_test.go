@@ -10,6 +10,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 type congestedConn struct {
@@ -24,7 +25,7 @@ func (c *congestedConn) BufferedBytes() int { return int(c.bufferedBytes.Load())
 func (c *congestedConn) Send(frame []byte) { c.frames <- frame }
 
 func TestLargeResponseWaitsForItsConnection(t *testing.T) {
-	table := newRequestTable(&Forwarder{scheduler: base.NewSystemScheduler()}, nil)
+	table := newRequestTable(&Forwarder{scheduler: system.NewScheduler()}, nil)
 	conn := &congestedConn{frames: make(chan []byte, 3)}
 	conn.bufferedBytes.Store(maxQueuedBytes + 1)
 	sendResponse := func(ctx context.Context, timeout time.Duration) {

@@ -118,7 +118,7 @@ func TestBenchmarksPlanTheSameCallsAsEarlierReleases(t *testing.T) {
 
 // recordingSystem sums the hashes of its calls, which start in any order.
 type recordingSystem struct {
-	system
+	measuredSystem
 
 	digest atomic.Uint64
 }

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -48,7 +48,7 @@ func (l *OpenLoop) Run(ctx context.Context, newClient func(Arrival) func()) erro
 	defer close(idleGoroutines)
 	if l.IsLean {
 		// In an idle process a runtime timer is up to a millisecond late, and wakes the process up to three times.
-		scheduler, release := base.UsePollerTimers(base.NewSystemScheduler())
+		scheduler, release := system.UsePollerTimers(system.NewScheduler())
 		defer release()
 		sleep = func(duration time.Duration) {
 			const cancelCheckInterval = 100 * time.Millisecond

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -68,7 +69,7 @@ func (f *fixture) collectProbes(direction Direction, data []byte) {
 func newFixture(t testing.TB, layer *Layer) *fixture {
 	t.Helper()
 	f := &fixture{layer: layer}
-	require.NoError(t, layer.Wrap(f, base.NewSystemScheduler()).Listen("", f))
+	require.NoError(t, layer.Wrap(f, system.NewScheduler()).Listen("", f))
 	f.inner = &fakeConn{send: func(frame []byte) { f.collectProbes(Outbound, frame) }}
 	f.layerHandler.HandleOpen(f.inner)
 	f.transferMessages(Inbound, &wire.Hello{MinVersion: wire.MinVersion, MaxVersion: wire.MaxVersion, From: peerName, To: "booking-1", Incarnation: 1})

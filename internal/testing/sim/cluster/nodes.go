@@ -5,6 +5,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 )
 
 // DataDirectory is the NodeConfig.DataDirectory on each disk.
@@ -16,7 +17,7 @@ func (p *Process) runNode() error {
 	if err != nil {
 		return err
 	}
-	environment := base.GetEnvironment(ctx)
+	environment := system.GetEnvironment(ctx)
 	config := callkernel.NodeConfig{
 		Name: p.Instance.Name, Service: p.Instance.Service, DataDirectory: DataDirectory, Directory: shared.Directory,
 		Insecure: true, Logger: shared.Logger,

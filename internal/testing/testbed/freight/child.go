@@ -12,6 +12,7 @@ import (
 	"github.com/gulmarfreight/callkernel/examples/freight/platform"
 	"github.com/gulmarfreight/callkernel/examples/freight/provider"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/deployment"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/process"
@@ -116,7 +117,7 @@ func (s *sampler) addFaults(_ string, network base.Network) base.Network {
 	layer := netfault.New(netfault.Options{Seed: s.seed<<8 + uint64(len(s.layers))})
 	layer.SetFaults(netfault.AllPeers, netfault.Outbound, messageFaults)
 	s.layers = append(s.layers, layer)
-	return layer.Wrap(network, base.NewSystemScheduler())
+	return layer.Wrap(network, system.NewScheduler())
 }
 
 func (s *sampler) takeSample(ctx context.Context, node *callkernel.Node) sample {

@@ -13,6 +13,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/replication"
+	"github.com/gulmarfreight/callkernel/internal/system"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/instance"
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
@@ -153,7 +154,7 @@ func (m *member) swapSingleCopy(ctx context.Context, event *scenario.Event) (err
 
 // replayLog gives the database of a stopped single copy at path all its commits. One that has not started since a restore has no log.
 func replayLog(ctx context.Context, path string) error {
-	err := replication.ReplayLog(base.GetEnvironment(ctx), path+".replicas", "", path)
+	err := replication.ReplayLog(system.GetEnvironment(ctx), path+".replicas", "", path)
 	if !errors.Is(err, replication.ErrNotSoleVoter) && !errors.Is(err, replication.ErrNotInLog) {
 		return err
 	}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package system
+
+import "errors"
+
+func openTimerDescriptor() (timerDescriptor, error) { return nil, errors.ErrUnsupported }
