@@ -157,3 +157,15 @@ saturated. Waits of 5 to 12 s had a voter on a host that lost 40% of its time to
 - Counting a quarter of the congestion in that timeout, instead of half, caused 41 elections in `TestOverloadCausesNoElectionAndNoDemotion`, and was dropped.
 - The [priority](#priority) was in all these runs. It does not shorten the detection.
 - Not built: replacing the replicas of a node that stays slow. That alone would have helped the worst groups, at the cost of a snapshot each.
+
+## No throttle for the reconnect burst
+
+`saturated-failover-exceeds-2s` went from 1.76 to 2.41 s with a change that only shifted timing. The calls that had waited were done after 1.7 s. But their burst throttled nearly all 100 callers, whose next calls then
+waited for turns, which cost the callee more than the calls. I first suspected the commit pacer, and then a delay of moves that I had removed. Now a session of under 2 s gets no `Throttle`.
+Eight seeds take 1.61 to 1.73 s. Before, they took 1.63 to 2.41 s.
+
+## `overload`
+
+At 4437d98f on 32 cores it starts in 30 s instead of 65. Two runs had a capacity of 1,495 calls a second, a goodput of 1.08 and 0.92, and **0.23 and 0.09** in the worst 5 s, which are those after the kill.
+The restart takes 1.7 to 2.5 s of them on a quarter of a core, and each caller then needs a handshake for a few dozen calls. Besides the simulator's attempts above, I let the gate also close while the writer's inputs wait for 30 ms.
+A third of the scenario, one run each, then had 0.12 instead of 0.00, with a restart that was 1 s faster by chance, and a mean of 1.06 instead of 1.16. That shows no gain, so it was dropped.

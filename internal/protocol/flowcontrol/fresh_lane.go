@@ -61,14 +61,14 @@ func (a *Admission[T]) getFreshPressure(now time.Duration, limits Limits) int {
 	)
 }
 
-// ReceiveFreshCall returns the Throttle that answers a call in the fresh lane, or nil. getFlow returns the call's flow.
+// ReceiveFreshCall returns the Throttle that answers a call in the fresh lane, or nil. getFlow returns the call's flow, or nil to exempt it.
 func (a *Admission[T]) ReceiveFreshCall(getFlow func() *Flow[T], now time.Duration) *wire.Throttle {
 	a.lastFreshCallAt, a.freshCallCount = now, a.freshCallCount+1
 	if !a.throttle.isCongested {
 		return nil
 	}
 	f := getFlow()
-	if f.isThrottled && now-f.throttledAt < throttleRepeatInterval+2*a.load.QueueDelay {
+	if f == nil || f.isThrottled && now-f.throttledAt < throttleRepeatInterval+2*a.load.QueueDelay {
 		return nil
 	}
 	if !f.isThrottled {
