@@ -113,8 +113,19 @@ func TestOperatorQueryStartsRepairOfDamagedReplica(t *testing.T) {
 		return executeSQL(s.ctx, k.Update, "CREATE TABLE IF NOT EXISTS blobs AS SELECT zeroblob(5e6)") == nil &&
 			executeSQL(s.ctx, k.Update, "PRAGMA user_version = 1") == nil
 	})
+	// A reader can block that checkpoint, and the page is then still read from the WAL.
+	kerneltest.WaitUntil(t, "a later checkpoint is complete", func() bool {
+		before, err := damaged.GetStats(s.ctx)
+		require.NoError(t, err)
+		require.NoError(t, executeSQL(s.ctx, damaged.Update, "INSERT INTO blobs VALUES (zeroblob(5e6))"))
+		require.NoError(t, executeSQL(s.ctx, damaged.Update, "PRAGMA user_version = 2"))
+		after, err := damaged.GetStats(s.ctx)
+		require.NoError(t, err)
+		return after.Storage.Checkpoints > before.Storage.Checkpoints
+	})
 	content, err := os.ReadFile(damaged.Config().Path)
 	require.NoError(t, err)
+	require.True(t, bytes.Contains(content, []byte(storedText)))
 	file, err := os.OpenFile(damaged.Config().Path, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer file.Close()
@@ -124,7 +135,7 @@ func TestOperatorQueryStartsRepairOfDamagedReplica(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	assert.Contains(t, listRecords(t, damaged).Body.String(), "does not match its checksum")
+	require.Contains(t, listRecords(t, damaged).Body.String(), "does not match its checksum")
 	<-damaged.Done()
 	assert.ErrorContains(t, damaged.Err(), "an operator's query has failed")
 	s.waitForKernel(func(k *callkernel.Kernel) bool { return listRecords(t, k).Code == http.StatusOK })
