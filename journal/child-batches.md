@@ -24,5 +24,6 @@ discards that error. Every other step, and the failing one, takes the path of `C
 
 As a check, a temporary build sent every `CallChild` through `CallChildren`. It passed the tests of children, steps, deploys and re-drives, the generated programs of
 `internal/testing/paths`, and 60 seeds each of the scenarios `redrive` and `deploys`. Those make batches of one, so only the method's own tests cover larger ones.
+`TestCallChildrenIsCompensatedAndRedrivenUnderFaults` simulates up to 515 children through a failure, their compensation and a re-drive. It passed 600 seeds.
 
 The cost is about 150 lines, and one more method and type in the API.

@@ -30,3 +30,11 @@ With the option forced on, `faults`, `lost-machines`, `lost-writes`, `archive` a
 
 In the freight example, with three replicas and killed leaders, a booking's card was in 13 files. The purge took 0.3 s, and after 119 s only the three replicas of the service's own row had it.
 The first try missed the call `booking.create`, which had no label. So the example's API now labels its submissions.
+
+## Review
+
+A model reviewer compared the clearing of pages with SQLite's file format. It found one gap, by reading: a transaction that grows from below 2^24 pages to 2^25 can store, in a page with a low
+number, a pointer that begins like a b-tree page. That takes 64 GiB with pages of 4 KiB. The first large page number now ends the clearing.
+
+`TestSecureDeleteChangesNoContent` compares a database with one that lacks the option, for three page sizes and each `auto_vacuum`. It passed 900 random transactions, and fails if pointer maps
+are cleared or the WAL's checksum is corrected wrongly. `TestSecureDeleteLeavesNoCopy` notices neither. `TestReplicasMatchLogWhileSecureDeleteIsSwitched` passed 600 seeds with faults and snapshots.

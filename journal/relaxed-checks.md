@@ -797,3 +797,32 @@ A model reviewer, who had written none of them, read the changes that the previo
 
 `raft-groups` now has the step `markCurrent`, which takes up to 5 ms and fails one time in ten. Its 2,000 seeds, 500 of `restart-proof` and 200 of `raft-overload` pass.
 `TestOverloadCausesNoElectionAndNoDemotion` passes with it. The reviewer's own changes to tests are in [flaky-tests.md](flaky-tests.md#tests-on-starved-cores), and have no second reader.
+
+## Checks that changed from 63cdc8ef to 1c1c1823
+
+A model reviewer, who had written none of them, read every changed test, script and mutation. No test file or mutation was deleted.
+
+| Change | Verdict |
+|---|---|
+| `TestOutdatedSilenceDemotesNobody` kills a follower | **Looser.** The former workload failed on 10 of 40 seeds, and no test has it now. A killed leader can be demoted after 10 s instead of 60, which loses nothing |
+| `TestDeletedArchiveGetsAnotherBase` deletes only while no base is due | **Looser.** A base whose parts another program deletes before its manifest is stored stays broken until the next base. Only `archive --verify` finds that |
+| `operator/rolling-upgrade` accepts a node that is reported as slow | **Looser** on placement, since a wrong report passes too. The checks of calls and instances are unchanged |
+| The two tests of several hosts start them again with a doubled delay | **Looser.** A start that hangs only sometimes passes, and no load precedes an instance's start. Nothing is repeated after a fault |
+| The cleanups of `apitest` and `archive` accept `ErrReplicasNeeded` | **Looser,** and right for a growing group. They no longer notice a needless refusal |
+| Two tests of dead nodes have a tenth of `TimeoutPerQueueingDelay`; a recovery waits 90 s for its peer; two tests wait for a status or a leader | As strict. Each establishes a premise |
+| `captureCommand` omits progress lines | As strict, unless another line of stderr ends in a duration in parentheses |
+| `TestCallWithoutKeyAvoidsInstanceWhoseHandlerFailsQuickly` uses simulated time | Stricter: three seeds, and the broken instance must get a call |
+| The test of an unconfirmed cancel asserts only in the attempt that inherits the mark | As strict on its subject |
+| `TestSlowPathsKeepThroughputOfFreshCalls` has no exempt path | Stricter. But its one seed passes, so **the remaining known issue has no test that fails** |
+| The pacer's table expects 120 instead of 60 ms at saturation; the canonical decoder takes maps; three fields of a submission are local or new | Forced, and exact |
+| `.ci/run` splits and reorders its steps | The same packages run, with four more scenarios and 57 more scripts |
+
+`docs/guarantees.md` has no weaker guarantee. Two of its limits changed:
+
+| Limit | Verdict |
+|---|---|
+| A lock across a wait with `WithConcurrencyLimit(1)` | It has its two histories and its script, and costs only liveness. But **the 3 s protect only short waits:** one longer wait ends the protection for the method until the next leader, and only the default limit of 4,096 keeps users from it. The cases with a higher limit left the known issues unfixed, and are a rule in `docs/configuration.md` |
+| A frozen file system | Narrower for a freeze. It now also names a stalled device, which was already true. It is a remaining race, not an undecidable case |
+
+The same reviewer read purge, terminate, callbacks, `callkernelpg`, the restore's first commits, the pruning of removed instances, the log's rotation and erasure, the page cache and the partial
+membership records. It found no way to lose data there, and wrote no test for them. [Erasure](erasure.md#review) and [child batches](child-batches.md) have what it did test.
