@@ -73,7 +73,7 @@ type UnaccountedPeriod = base.UnaccountedPeriod
 //
 // A replicated instance needs it only after the loss of a majority. If that instance gets no leader within the timeout,
 // Recover fails. With Force, it continues the instance from this node's replica, like [Kernel.ForceInstance].
-// Force is also needed for a backup while other nodes of the service or all peers are silent, and for replicas that a restore has replaced.
+// Force is also needed for a backup while other nodes of the service or all peers are unresponsive, and for replicas that a restore has replaced.
 func Recover(ctx context.Context, config Config, options RecoverOptions) (RecoveryReport, error) {
 	if err := applyRecoverDefaults(&options); err != nil {
 		return RecoveryReport{}, err

@@ -25,7 +25,7 @@ const (
 	schemaVersion = 1
 	// schemaLockID is the advisory lock under which the tables are created. Its bytes are "callkern".
 	schemaLockID = 0x63616c6c6b65726e
-	// statementTimeout bounds each of the package's own statements, so that a silent connection is replaced.
+	// statementTimeout bounds each of the package's own statements, so that an unresponsive connection is replaced.
 	statementTimeout = 30 * time.Second
 	// minPollInterval is the first delay of a poll, which doubles up to Options.PollInterval.
 	minPollInterval = time.Millisecond

@@ -58,7 +58,7 @@ tests each, some under the race detector. Most runs also had pauses of the proce
 | `TestStatusReportsChildThatKeepsFailingUntilItIsRepaired` | During a slow commit, `status` shows only that the instance waits | It waits for each output |
 | `TestDeletedArchiveGetsAnotherBase` | By reading: the deletion fell between the parts of a base and its manifest. The node looks only for the manifest | The test waits until no base is due. Such a base stays broken until the next one, and `archive --verify` is the check for it |
 | `operator/rolling-upgrade` | Its pauses got a node reported as slow. A busy host extends that hold to 10 minutes, and CI's host is always busy | It accepts that one report, which is **looser.** Every instance must still be healthy |
-| `TestOutdatedSilenceDemotesNobody` | On 10 of 40 seeds, the node that it killed was the leader. No successor knows that node's exact silence, so the outdated one demotes it after 10 s instead of 60 | It kills a follower. The early demotion is safe, and unchanged |
+| `TestOutdatedUnresponsivenessDemotesNobody` | On 10 of 40 seeds, the node that it killed was the leader. No successor knows that node's exact silence, so the outdated one demotes it after 10 s instead of 60 | It kills a follower. The early demotion is safe, and unchanged |
 | `TestOlderSchemaVersionNeverRunsMigratedInstance` | Repeated pauses of up to 2.5 s got the only node that had not restarted reported as slow | **Open,** like any test that expects a placement |
 | `TestBackupRefusesEmptyUnconfirmedDatabase` | `Open` returns after 2 s on a frozen disk, and the fence follows | **Open** for each test that expects a fence from `Open` |
 | `TestPageStaysLiveWhileInstanceHangs` | A dozen browsers on one core used up its 90 s | Unchanged |

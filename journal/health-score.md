@@ -25,7 +25,7 @@ in its groups that commit or read. The node judges itself, and reports the resul
 | The reference is the slowest node of the best majority | The fastest follower: with two slow disks of three every commit needs one of them, so the move gains nothing |
 | Only active groups count | All peers: an idle one has no recent sync, and looks fast while every disk slows down |
 | Three times plus 60 ms, or twice plus 250 ms | Only the first: a host with 60 competing processes beside hosts with 12 kept its instance, at 5 to 6 times their p99 |
-| One pause moves nothing for long. A second within 16 s is a fault | A hold after each failover: `TestInstanceStaysWithTheNodeThatReplacedItsSilentLeader` requires the return after each of eight pauses, 19 s apart. So pauses that rare still fail over each time |
+| One pause moves nothing for long. A second within 16 s is a fault | A hold after each failover: `TestInstanceStaysWithTheNodeThatReplacedItsUnresponsiveLeader` requires the return after each of eight pauses, 19 s apart. So pauses that rare still fail over each time |
 | The first hold is 30 s | 15 s: 200 kbit/s suffices for a follower, so the instance returned after 25 s and left again |
 
 ## Results
@@ -119,7 +119,7 @@ Each was switched off alone, and the simulator's tests of links, moves and slow 
 | Missed heartbeats start the test of a link | `TestBrokenLinkBetweenBusyNodesOfOneServiceIsNoticedSoon` fails |
 | The backoff after a failed transfer | `TestFailedTransferIsRepeatedEverLessOften` fails |
 | The backoff after a regained leadership | `TestBrokenLinkShortensMoveBackoff` fails |
-| No move for 4 s after a silent leader | `TestInstanceStaysWithTheNodeThatReplacedItsSilentLeader` fails |
+| No move for 4 s after a silent leader | `TestInstanceStaysWithTheNodeThatReplacedItsUnresponsiveLeader` fails |
 | No move for up to 30 s under congestion | Only the test of that delay fails. It stays, since a move during a backlog repeats the handshakes |
 | A node that its own work saturates keeps its instances | `TestInstanceThatSaturatesItsNodeStays` fails |
 | No move just after the preferred node's exit | Nothing fails. **Removed:** a healthy leader hands over only to the first choice |

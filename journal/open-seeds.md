@@ -43,14 +43,14 @@ None.
 | `operator`, b0ef0d7, 3240076 | A canary raised an instance's `SchemaVersion`, and later was the only node that could run it, but held no replica | The leader adds a replica there. It displaces no placed one, whose node would otherwise never be ready. `TestOnlyNodeWithSchemaVersionGetsAdditionalReplica` |
 | `failover`, ef0ba57, 4205968 | A full disk failed a batch, and a read error stopped the engine while it committed the inputs singly. That input got `sync_failed` instead of the stop cause, so `Submit` did not repeat it | It gets the stop cause. `TestSubmitIsRepeatedAfterFailedCommit` |
 | `failover`, ef0ba57, 4208857 | A node that had no address for a departed peer never probed it, and reported it as reached for good. The others took their links for broken, and gave it all instances | Only a peer that has just answered is reached. The seed passes with that. `TestPeerThatCannotBeProbedIsNotReportedAsReached` |
-| `operator`, f3f3627, 13 | Caused by c4d60d8. A spare was promoted beside a silent voter, which left four voters, and readiness then let one of the three running ones go | The silent one is demoted in the same joint configuration. `TestSilentVoterIsDemotedWithThePromotionOfAnotherNode` |
+| `operator`, f3f3627, 13 | Caused by c4d60d8. A spare was promoted beside a silent voter, which left four voters, and readiness then let one of the three running ones go | The silent one is demoted in the same joint configuration. `TestUnresponsiveVoterIsDemotedWithThePromotionOfAnotherNode` |
 | `operator`, c4d60d8, 5154488 | **A commit on one disk.** Readiness took a lost node for replaced once its replacement was a learner, still without data, so the next disk was deleted | Only voters count while a member is gone. The seed passes at its commit with that. `TestServiceIsNotReadyWhileReplacementIsLearner` |
 | `operator`, c4d60d8, 5164947 | A leader had regained the instance twice, so a move backoff of 16 s kept it there when its link to the caller broke | With a broken link the backoff is 4 s. The seed passes at its commit with that. `TestBrokenLinkShortensMoveBackoff` |
-| `operator`, c4d60d8, 5158109 | Five replicas. Of two silent voters, the promotion demoted the one that was still placed. The other then returned without a usable copy, which left four voters | A voter that is expected back is demoted last. The seed passes at its commit with that and 4d97585. `TestPlacedVoterIsDemotedLastAmongSilentVoters` |
-| `operator`, 06aee5f, 6005601 | A leader of 80 ms promoted a spare, and gave the destroyed voter time to respond. That left four voters when the next node was removed | Silence from earlier terms counts. The seed passes with that. `TestNewLeaderDemotesSilentVoterWithItsFirstPromotion` |
+| `operator`, c4d60d8, 5158109 | Five replicas. Of two silent voters, the promotion demoted the one that was still placed. The other then returned without a usable copy, which left four voters | A voter that is expected back is demoted last. The seed passes at its commit with that and 4d97585. `TestPlacedVoterIsDemotedLastAmongUnresponsiveVoters` |
+| `operator`, 06aee5f, 6005601 | A leader of 80 ms promoted a spare, and gave the destroyed voter time to respond. That left four voters when the next node was removed | Silence from earlier terms counts. The seed passes with that. `TestNewLeaderDemotesUnresponsiveVoterWithItsFirstPromotion` |
 | `operator`, 53a9cef, 7017001 | An error of the simulated operator. It skipped the first `init` because the chosen node was still opening, so the service rightly waited | It waits for that node. The seed passes with that. There is no scripted test |
 | `failover`, 736e144, 10056020 | Two removed voters had become learners, which stay until their replacement votes. They counted as a move in progress, so that replacement was never added, and the instance kept two voters | Only a learner that is going to vote delays the next one. The seed passes with that. `TestRemovedLearnersDoNotBlockTheirReplacement` |
-| `failover`, 8044527, 11050255, 11051671 and 11052932 | Caused by 2f04cf0, which stopped the rotating probe of every watched link. A node that watched the caller for another node then never noticed its own broken link, until that watch ended | Only the link of a node's own watch is skipped. All three seeds pass with that. `TestPeerThatIsWatchedForAnotherNodeIsReportedOnceItFallsSilent` |
+| `failover`, 8044527, 11050255, 11051671 and 11052932 | Caused by 2f04cf0, which stopped the rotating probe of every watched link. A node that watched the caller for another node then never noticed its own broken link, until that watch ended | Only the link of a node's own watch is skipped. All three seeds pass with that. `TestPeerThatIsWatchedForAnotherNodeIsReportedOnceItBecomesUnresponsive` |
 | `raft-groups`, 53a9cef, 7495954 | A transfer raised the successor's term, and a partition hid that until the group had removed it. It refused its removal by a leader of an earlier term forever, and its pre-votes kept recreating an empty replica on another node | It reports its term, and the leader adopts that, which costs one election. The condition for a deletion is unchanged, since a deposed leader cannot know whether the replica was added again. The seed passes with that. `TestRemovedReplicaWithLaterTermIsDeleted` |
 | `raft-groups`, 53a9cef, 7475393 | The headers of both log files were damaged, and their other batches were read in the order of the file names. An old state made the node look like a sole voter, so it refused to open. In the opposite case it would have discarded a real sole voter's log | The file ids order the batches. The seed passes at its commit with that. `TestLaterFileDecidesWhenBothHeadersAreDamaged` |
 | `operator`, 47ec827, 8001101 and 8014969 | **A second deployment.** The caller dialed the founder just as that dialed it for its survey. The network abandoned the survey's dial, and a closed link counted as an answer | The survey dials again unless the connection was refused. Both seeds pass at their commit with that. `TestSurveyAsksPeerThatDialsSimultaneously`. The caller's return is [a separate change](second-deployment.md) |

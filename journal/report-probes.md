@@ -31,7 +31,7 @@ nothing themselves, so a fault changes a few reports and not all.
 A node that shares no group with a silent one counts it as responding for about 5 s instead of 3. If none of the silent node's group peers can tell it, that lasts until
 the connection's turn. Failovers do not depend on reports.
 
-For a node without replicas, that took up to 19 s in a service of 16, and the 9 s of `TestEachSideOfSilentPartitionCountsOnlyItsOwnNodesAsResponding` held
+For a node without replicas, that took up to 19 s in a service of 16, and the 9 s of `TestEachSideOfUnresponsivePartitionCountsOnlyItsOwnNodesAsResponding` held
 in only 25 of 32 seeds. Its predecessor in the order of names now probes such a node every second.
 
 A changed report still goes to every node, three times. A change of the record changes every report, so its cost is quadratic in the size of the service.

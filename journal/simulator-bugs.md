@@ -59,7 +59,7 @@ as long as the disk was full, until the run hit its event limit. A resend now ke
 Seed 3039428 at `ffc06e9`, 1 of 38,385; the first release has the same code. Calls stay unbound while a session is silent, on the
 assumption that the channel's open records probe it. An acknowledged long call or run does not. After a partition that lost only
 `Demand` messages, the backlog waited for that record to finish, and for ever if the record waited for one of those calls. Whatever
-withholds a call from a session now also probes it. The test is `TestBacklogResumesAfterSilenceBesideAcknowledgedLongCall`.
+withholds a call from a session now also probes it. The test is `TestBacklogResumesAfterUnresponsivenessBesideAcknowledgedLongCall`.
 
 ## A stored retirement hid its successor's evidence
 

@@ -38,12 +38,12 @@ The first test of C22 passes on the parent of 4c09e2cf, which already had a part
 | A12 | `TestMajorityOfStaleRecordsGetsNoCall` | Parent of c5411009 | Fails |
 | A12 | `TestOtherDeploymentOpensNoStreamOnDialedLink` | Parent of d81f6976 | Fails |
 | A13 | `TestBackupContinuesKnownGroupWithoutData` | Parent of 14481917 | Fails |
-| A13 | `TestForceRestoresBackupWhileMemberIsSilent` | Parent of 14481917 | Fails |
+| A13 | `TestForceRestoresBackupWhileMemberIsUnresponsive` | Parent of 14481917 | Fails |
 | A14 | `TestFollowerNoticesReplacedFile` | 0579392 | Fails |
 | A15 | `TestDrainedInstanceAnswersNoQuery` | Parent of 60fa0d88 | Fails |
 | A16 | `TestFirstClaimWaitsForInstanceThatNobodyHasMet` | Parent of 60fa0d88 | Fails |
 | A17 | `TestServiceThatIsListedAgainKeepsItsInstanceCount` | Parent of 60fa0d88 | Fails |
-| A18 | `TestRolledBackSingleCopyRepeatsNoCallWhileCalleeIsSilent` | 0579392 | Fails |
+| A18 | `TestRolledBackSingleCopyRepeatsNoCallWhileCalleeIsUnresponsive` | 0579392 | Fails |
 | A18 | `TestSingleCopyWithoutRestartProofExecutesNothingUntilPeerAnswers` | Parent of cb562709 | Fails |
 | A19 | `TestImageOfSoleVoterDoesNotLeadInPartition` | Parent of 834bb1e8 | Fails |
 | A20 | `TestFileWithSurplusPagesBecomesReplica` | Parent of 005ba756 | Fails |
@@ -165,7 +165,7 @@ The first test of C22 passes on the parent of 4c09e2cf, which already had a part
 | D1 | `TestWatchOfFormerOwnerOfAddressLeavesLinkToNewOwnerOpen` | Parent of ded00720 | Fails |
 | D2 | `TestCorruptionErrorOfIntactFileAbortsOnlyTransaction` | Parent of 4a40e74d | Fails |
 | D3 | `TestScaleDownDuringRolloutKeepsEveryMajority` | Parent of d5d1f7de | Fails |
-| D4 | `TestPodRecreationBesideSilentHostNeedsNoOperator` | Parent of d5d1f7de | Fails |
+| D4 | `TestPodRecreationBesideUnresponsiveHostNeedsNoOperator` | Parent of d5d1f7de | Fails |
 | D5 | `TestDiskThatStallsUnderLargeTransactionLosesLeadership` | Mutation: `tickDatabase` writes no record | Fails |
 | D5 | `TestReplicaIsInUseDuringEveryWriteOfItsLeader` | Mutation: The writer does not call `beginOperation` | Fails |
 | D6 | `TestLongViewDelaysNeitherSyncNorSnapshot` | Parent of d2c24939 | Fails |

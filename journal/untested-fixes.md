@@ -6,7 +6,7 @@ Each test failed with the change in the last column, and passes without it.
 |---|---|---|
 | A false clone warning from an empty replica (40de2f9) | `TestEmptyReplicaWithLoggedStartRaisesItsGenerationOnce` | A logged replica keeps its generation |
 | `ErrCorrupt` just before a damaged kernel stops | `TestLookupThatReadsDamagedReplicaReturnsErrMoved` | The error does not wait for the stop |
-| A confined instance waited 3 s for the others | `TestConfinedInstanceDoesNotWaitForBlockedInstances` | It waits 3 s |
+| A confined instance waited 3 s for the others | `TestIsolatedInstanceDoesNotWaitForBlockedInstances` | It waits 3 s |
 | A call was bound to a drained instance after a simultaneous dial | `TestDrainClosesOtherConnectionOfItsPeer` | The other connection stays |
 | An old cycle delayed a drain (a111e4d) | `TestDrainTraceSkipsBackoffOfOrderedChild` | The backoff applies |
 | A fatal handler reached a fourth node | `TestOutageThatIsExpectedToEndCopiesNothing`, which existed | Placement omits silent nodes |

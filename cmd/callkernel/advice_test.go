@@ -27,9 +27,9 @@ func TestStatusSaysWhatToDoWithoutMajority(t *testing.T) {
 	d.waitForStatus(0, hasCopies(3))
 	d.stopAtOnce(1)
 	d.stopAtOnce(2)
-	const silence = "No answer from payments-1 and payments-2. Start each with its disk"
-	assert.Contains(t, d.waitForOutput(silence, "status"), forceAdvice)
-	d.waitForOutput(silence, "status", "--address", d.adminAddresses[0])
+	const unresponsiveDuration = "No answer from payments-1 and payments-2. Start each with its disk"
+	assert.Contains(t, d.waitForOutput(unresponsiveDuration, "status"), forceAdvice)
+	d.waitForOutput(unresponsiveDuration, "status", "--address", d.adminAddresses[0])
 	assert.Equal(t, "ok\n", d.fetchPath(0, "/servez"))
 	kerneltest.WaitUntil(t, "the node is not ready", func() bool { return d.fetchPath(0, "/readyz") == "not_ready\n" })
 

@@ -19,8 +19,8 @@ import (
 	"github.com/gulmarfreight/callkernel/s3archive"
 )
 
-// surveyTaskCount is the number of instances whose archives are listed at once.
-const surveyTaskCount = 8
+// inventoryTaskCount is the number of instances whose archives are listed at once.
+const inventoryTaskCount = 8
 
 // archiveFlags locate the archive of one service.
 type archiveFlags struct{ location, keyFile, serviceID string }
@@ -119,7 +119,7 @@ The command reads only the archive, and exits with 6 if that lacks an object or 
 		Example: "  callkernel archive -s payments --archive s3://backups/callkernel --verify",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return c.surveyArchive(command.Context(), &flags, verifies)
+			return c.listInventories(command.Context(), &flags, verifies)
 		},
 	}
 	flags.register(command)
@@ -127,7 +127,7 @@ The command reads only the archive, and exits with 6 if that lacks an object or 
 	return command
 }
 
-func (c *cli) surveyArchive(ctx context.Context, flags *archiveFlags, verifies bool) error {
+func (c *cli) listInventories(ctx context.Context, flags *archiveFlags, verifies bool) error {
 	reader, instances, err := flags.openArchive(ctx, c)
 	if err != nil {
 		return err
@@ -141,39 +141,39 @@ func (c *cli) surveyArchive(ctx context.Context, flags *archiveFlags, verifies b
 		return fmt.Sprintf("reading the archive: %d of %d instances, %s verified", progress.InstanceCount.Load(), len(instances),
 			humanize.IBytes(uint64(progress.ByteCount.Load())))
 	})
-	surveys := make([]archive.Survey, len(instances))
-	err = archive.RunForEach(ctx, system.NewScheduler(), len(instances), surveyTaskCount, func(ctx context.Context, index int) (err error) {
+	inventories := make([]archive.Inventory, len(instances))
+	err = archive.RunForEach(ctx, system.NewScheduler(), len(instances), inventoryTaskCount, func(ctx context.Context, index int) (err error) {
 		defer progress.InstanceCount.Add(1)
-		surveys[index], err = reader.SurveyInstance(ctx, instances[index], noteVerified)
+		inventories[index], err = reader.BuildInventory(ctx, instances[index], noteVerified)
 		return err
 	})
 	if stopProgress(); err != nil {
 		return err
 	}
-	if err := c.printResult(surveys, func(p *printer) { printSurveys(p, surveys) }); err != nil {
+	if err := c.printResult(inventories, func(p *printer) { printInventories(p, inventories) }); err != nil {
 		return err
 	}
-	if damaged := slices.DeleteFunc(surveys, func(survey archive.Survey) bool { return len(survey.Problems) == 0 }); len(damaged) > 0 {
+	if damaged := slices.DeleteFunc(inventories, func(inventory archive.Inventory) bool { return len(inventory.Problems) == 0 }); len(damaged) > 0 {
 		return newExitError(exitUnhealthy, "the archive of %d of %d instances has problems", len(damaged), len(instances))
 	}
 	return nil
 }
 
-func printSurveys(p *printer, surveys []archive.Survey) {
+func printInventories(p *printer, inventories []archive.Inventory) {
 	var objectCount, byteCount int64
 	p.printRow("INSTANCE", "HISTORY", "FROM", "UNTIL", "BASES")
-	for _, survey := range surveys {
-		objectCount, byteCount = objectCount+survey.Objects, byteCount+survey.Bytes
-		for _, period := range survey.Periods {
+	for _, inventory := range inventories {
+		objectCount, byteCount = objectCount+inventory.Objects, byteCount+inventory.Bytes
+		for _, period := range inventory.Periods {
 			// The printed times are rounded inward, so that --at accepts them.
 			from := period.From.Add(time.Millisecond - 1).Truncate(time.Millisecond)
-			p.printRow(survey.Instance, period.History, formatTime(from), formatTime(period.Until), period.Bases)
+			p.printRow(inventory.Instance, period.History, formatTime(from), formatTime(period.Until), period.Bases)
 		}
 	}
 	p.printLine("")
-	for _, survey := range surveys {
-		for _, problem := range survey.Problems {
-			p.printLine("%s: %s", survey.Instance, problem)
+	for _, inventory := range inventories {
+		for _, problem := range inventory.Problems {
+			p.printLine("%s: %s", inventory.Instance, problem)
 		}
 	}
 	p.printLine("%d objects, %s", objectCount, humanize.IBytes(uint64(byteCount)))

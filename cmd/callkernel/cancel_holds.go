@@ -23,7 +23,7 @@ import (
 // journal/bulk-cancel-holds.md has the alternatives.
 
 const (
-	// minFirstHoldDuration is extended by the timeouts of silent instances.
+	// minFirstHoldDuration is extended by the timeouts of unresponsive instances.
 	minFirstHoldDuration = time.Minute
 	// protectedRunPollInterval separates the checks of runs that are past DisableCancel.
 	protectedRunPollInterval = 50 * time.Millisecond

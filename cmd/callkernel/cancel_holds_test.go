@@ -142,7 +142,7 @@ func TestCancelOfSeveralCallsNeedsForceBeforeFormatGate(t *testing.T) {
 	require.Len(t, decodeOutput[[]adminapi.CancelResult](d.deployment, 0, "cancel", "--method=*", "--yes", "--force"), 2)
 }
 
-func TestCancelOfSeveralCallsNeedsForceWhileInstanceIsSilent(t *testing.T) {
+func TestCancelOfSeveralCallsNeedsForceWhileInstanceIsUnresponsive(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t)
 	first, second := d.startBlockedCharge("block"), d.startBlockedCharge("block")

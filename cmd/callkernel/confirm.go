@@ -31,7 +31,7 @@ func confirmInstances(ctx context.Context, s *session, names []string) error {
 		}
 		index := slices.IndexFunc(replicas, adminapi.Replica.IsLeader)
 		if index < 0 {
-			if err := findSilentNode(nodes); err != nil {
+			if err := findUnresponsiveNode(nodes); err != nil {
 				return fmt.Errorf("instance %s: %w", name, err)
 			}
 			return newExitError(exitUnreachable, "no node leads instance %s; see 'callkernel status'", name)

@@ -135,7 +135,7 @@ func TestBackupOfQuarantinedReplicaRecordsTheForce(t *testing.T) {
 	require.True(t, isForcedBackup())
 }
 
-func TestForceWithoutDataAsksForSilentNodesBeforeABackup(t *testing.T) {
+func TestForceWithoutDataAsksForUnresponsiveNodesBeforeABackup(t *testing.T) {
 	t.Parallel()
 	_, err := chooseForcedReplica("payments.0", []adminapi.Replica{{Node: "payments-2"}})
 	assert.ErrorContains(t, err, "Start each node that still has its disk")

@@ -244,7 +244,7 @@ func (r *initRequest) askNodes(ctx context.Context, nodes []adminapi.NodeStatus)
 	}
 	answered := slices.DeleteFunc(slices.Clone(nodes), func(node adminapi.NodeStatus) bool { return node.Error != nil })
 	if len(answered) == 0 {
-		return nil, findSilentNode(nodes)
+		return nil, findUnresponsiveNode(nodes)
 	}
 	slices.SortStableFunc(answered, func(a, b adminapi.NodeStatus) int { return cmp.Compare(getRank(b), getRank(a)) })
 	for _, node := range answered {
@@ -280,8 +280,8 @@ func (r *initRequest) askNodes(ctx context.Context, nodes []adminapi.NodeStatus)
 	return lock, nil
 }
 
-// findSilentNode returns the error of the first node that has not answered, or nil.
-func findSilentNode(nodes []adminapi.NodeStatus) error {
+// findUnresponsiveNode returns the error of the first node that has not answered, or nil.
+func findUnresponsiveNode(nodes []adminapi.NodeStatus) error {
 	for _, node := range nodes {
 		if node.Error != nil {
 			return base.Errorf(node.Error.Code, "node %s: %s", cmp.Or(node.Node, "of its DNS name"), node.Error.Message)

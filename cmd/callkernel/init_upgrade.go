@@ -15,7 +15,7 @@ import (
 // adoptReleasedService returns the lock of a service whose nodes all run b445def9, which has no locks. Its replicated services have
 // drawn an id themselves. Its single copies have none, and adopt the lock's when they are upgraded.
 func (r *initRequest) adoptReleasedService(ctx context.Context, nodes []adminapi.NodeStatus) (*directory.Lock, error) {
-	if err := findSilentNode(nodes); err != nil {
+	if err := findUnresponsiveNode(nodes); err != nil {
 		return nil, err
 	}
 	id, err := findReleasedID(nodes)

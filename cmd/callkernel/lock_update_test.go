@@ -131,7 +131,7 @@ func TestRetireCreatesSuccessorOrRemovesName(t *testing.T) {
 	assert.Equal(t, []string{"payments-3"}, d.loadPaymentsLock().Removed)
 }
 
-func TestRetireRemovesNoNameWhileOtherNodeIsSilent(t *testing.T) {
+func TestRetireRemovesNoNameWhileOtherNodeIsUnresponsive(t *testing.T) {
 	t.Parallel()
 	d, stopByName := startLockedPayments(t)
 	stopByName["payments-2"]()

@@ -48,7 +48,7 @@ func TestBackupAndRecover(t *testing.T) {
 	d.web.WaitForState(kerneltest.Call(d.web, chargeMethod, "ok"), callkernel.StateDone)
 }
 
-func TestBackupOfRunningInstanceNeedsRecoveryWithoutAnyObjection(t *testing.T) {
+func TestBackupOfRunningInstanceNeedsRecoveryWithoutAnyFenceReason(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t, "payments-1")
 	node := d.Nodes[0]

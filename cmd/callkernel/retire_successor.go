@@ -65,7 +65,7 @@ func (s *session) checkNameRemoval(ctx context.Context, lost adminapi.Target) er
 	}
 	service, _ := adminapi.Deployment{Services: s.knownServices}.GetService(lost.Service)
 	nodes := slices.DeleteFunc(new(adminapi.Monitor).ListNodes(ctx, service), func(node adminapi.NodeStatus) bool { return node.Node == lost.Name })
-	if err := findSilentNode(nodes); err != nil {
+	if err := findUnresponsiveNode(nodes); err != nil {
 		return fmt.Errorf("--remove needs every other node of service %s, which may have a replica of %s: %w", lost.Service, lost.Name, err)
 	}
 	hasLock := func(node adminapi.NodeStatus) bool {

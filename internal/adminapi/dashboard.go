@@ -54,7 +54,7 @@ func (d *dashboard) serveFleet(request *http.Request, _ string) (any, error) {
 		for instance, replicas := range GroupReplicas(status.Nodes) {
 			status.Members[instance] = ListMembers(replicas)
 			for index, member := range status.Members[instance] {
-				if isOneNode := deployment.IsOneNode || deployment.ListServiceInstances != nil; isOneNode && member.Problem == silentNodeProblem {
+				if isOneNode := deployment.IsOneNode || deployment.ListServiceInstances != nil; isOneNode && member.Problem == unresponsiveNodeProblem {
 					status.Members[instance][index].Problem = "" // That node was not asked.
 				}
 			}

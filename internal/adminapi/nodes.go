@@ -10,7 +10,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-const silentNodeProblem = "The node has not answered."
+const unresponsiveNodeProblem = "The node has not answered."
 
 // Deployment is what a command or a status page covers.
 type Deployment struct {
@@ -151,18 +151,18 @@ func ExplainAbsence(instance string, nodes []NodeStatus) string {
 	return ""
 }
 
-// explainSilence describes the nodes that have not answered, which may hold an instance that no other node has, or returns nil.
-func explainSilence(nodes []NodeStatus) error {
-	silent := slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return node.Error == nil })
-	if len(silent) == 0 {
+// explainUnresponsiveNodes describes the nodes that have not answered, which may hold an instance that no other node has, or returns nil.
+func explainUnresponsiveNodes(nodes []NodeStatus) error {
+	unresponsive := slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return node.Error == nil })
+	if len(unresponsive) == 0 {
 		return nil
 	}
-	first := silent[0]
+	first := unresponsive[0]
 	if first.Error.Code != CodeUnreachable {
 		return base.Errorf(first.Error.Code, "node %s: %s", first.Node, first.Error.Message)
 	}
 	return base.Errorf(CodeUnreachable, "%d of the %d nodes do not answer, and no other has the instance. Start them with their disks, "+
-		"or check their admin addresses. Node %s: %s", len(silent), len(nodes), first.Node, first.Error.Message)
+		"or check their admin addresses. Node %s: %s", len(unresponsive), len(nodes), first.Node, first.Error.Message)
 }
 
 // listWaitingInstances returns the instances that a node's own server cannot describe, because they run nowhere.
@@ -217,7 +217,7 @@ func ListMembers(replicas []Replica) (members []Member) {
 		if first.IsLeader() && !listed.Responding {
 			member.Problem = cmp.Or(member.Problem, "The replica does not respond to the leader.")
 		} else if !first.IsLeader() && !member.HasAnswered {
-			member.Problem = silentNodeProblem
+			member.Problem = unresponsiveNodeProblem
 		}
 	}
 	if first.IsLeader() {

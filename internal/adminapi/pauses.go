@@ -91,7 +91,7 @@ func listPauses(instances []InstanceStatus) (pauses PauseList) {
 	return pauses
 }
 
-// pauseLookupTimeout bounds how long a silent callee delays the diagnosis of a call that has not reached it.
+// pauseLookupTimeout bounds how long an unresponsive callee delays the diagnosis of a call that has not reached it.
 const pauseLookupTimeout = time.Second
 
 // describeCalleeDelay returns a clause if the callee of the open call, or the first instance of its service, has paused its method or

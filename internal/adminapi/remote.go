@@ -174,7 +174,7 @@ func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapsho
 	if reason = ExplainAbsence(instance.Name, statuses); namesake != nil {
 		return namesake, reason, nil
 	}
-	if err := explainSilence(statuses); err != nil && reason == "" {
+	if err := explainUnresponsiveNodes(statuses); err != nil && reason == "" {
 		return nil, "", err
 	}
 	reason = cmp.Or(reason, "No node has a replica of it. Restore its backup, and recover it.")

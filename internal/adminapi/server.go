@@ -141,7 +141,7 @@ func (s Server) NewHandler() http.Handler {
 	})
 }
 
-// NewHTTPServer returns a server whose timeouts end the connections of silent clients. It logs
+// NewHTTPServer returns a server whose timeouts end the connections of unresponsive clients. It logs
 // failed handshakes at debug level, since any port scan causes them.
 func NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{

@@ -18,7 +18,7 @@ import (
 )
 
 // A stream is a request of any size and duration. Its body is a JSON value, directly followed by the upload, if any. Its response is a sequence of
-// frames, each with a kind byte and a big-endian 32-bit length. Heartbeats let the client tell a busy node from a silent one.
+// frames, each with a kind byte and a big-endian 32-bit length. Heartbeats let the client tell a busy node from an unresponsive one.
 const (
 	heartbeatFrame byte = 'h'
 	dataFrame      byte = 'd'
@@ -160,12 +160,13 @@ func (w *frameWriter) writeEnd(result any, err error) {
 	_ = w.controller.SetReadDeadline(time.Now().Add(uploadChunkTimeout))
 }
 
-// sendStream sends body and upload, which may be nil, and copies the data frames to output. ClientOptions.Timeout bounds each silence of the node.
+// sendStream sends body and upload, which may be nil, and copies the data frames to output. ClientOptions.Timeout bounds each unresponsive
+// period of the node.
 func sendStream[Result any](ctx context.Context, c *Client, route string, body any, upload io.Reader, output io.Writer) (result Result, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(c.options.Timeout, func() { cancel(errors.New("no response within " + c.options.Timeout.String())) })
-	defer silence.Stop()
+	idleTimer := time.AfterFunc(c.options.Timeout, func() { cancel(errors.New("no response within " + c.options.Timeout.String())) })
+	defer idleTimer.Stop()
 	node, reason, err := c.locate(ctx)
 	if err != nil {
 		return result, err
@@ -178,7 +179,7 @@ func sendStream[Result any](ctx context.Context, c *Client, route string, body a
 		return result, err
 	}
 	defer response.Close()
-	encoded, err := readFrames(silenceReader{response, silence, c.options.Timeout}, output)
+	encoded, err := readFrames(idleTimeoutReader{response, idleTimer, c.options.Timeout}, output)
 	if err != nil && ctx.Err() != nil {
 		return result, newAbortedRequestError(ctx)
 	} else if err != nil {
@@ -209,14 +210,14 @@ func (c *Client) openStream(ctx context.Context, instance, route string, body an
 	return nil, err
 }
 
-// silenceReader runs timer only while it waits for reader, so that a slow output is not taken for a silent node.
-type silenceReader struct {
+// idleTimeoutReader runs timer only while it waits for reader, so that a slow output is not taken for an unresponsive node.
+type idleTimeoutReader struct {
 	reader  io.Reader
 	timer   *time.Timer
 	timeout time.Duration
 }
 
-func (r silenceReader) Read(buffer []byte) (int, error) {
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 	r.timer.Reset(r.timeout)
 	defer r.timer.Stop()
 	return r.reader.Read(buffer)

@@ -55,7 +55,7 @@ func TestStreamDetectsEveryTruncationAndChangedData(t *testing.T) {
 	require.ErrorContains(t, err, "checksum")
 }
 
-func TestStreamEndsWhenItsNodeIsSilent(t *testing.T) {
+func TestStreamEndsWhenItsNodeIsUnresponsive(t *testing.T) {
 	for _, sendsHeader := range []bool{false, true} {
 		client := startStreamServer(t, 50*time.Millisecond, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			_, _ = io.Copy(io.Discard, request.Body)

@@ -245,13 +245,13 @@ func TestProbesOfStoppedPeerDoNotScaleWithBacklog(t *testing.T) {
 	require.Equal(t, makeRange(backlogSize), mergeEffects(t, caller.Cluster.Nodes, "charge"))
 }
 
-func TestNewAddressEndsDialToSilentOldAddress(t *testing.T) {
+func TestNewAddressEndsDialToUnresponsiveOldAddress(t *testing.T) {
 	ctx, caller, callee := newPair(t)
-	silentServer := httptest.NewUnstartedServer(nil)
-	defer silentServer.Close()
+	unresponsiveServer := httptest.NewUnstartedServer(nil)
+	defer unresponsiveServer.Close()
 	instances := callee.Config.Directory.ListInstances()
 	calleeIndex := slices.IndexFunc(instances, func(instance callkernel.Instance) bool { return instance.Name == callee.Config.Instance })
-	instances[calleeIndex].Address = silentServer.Listener.Addr().String()
+	instances[calleeIndex].Address = unresponsiveServer.Listener.Addr().String()
 	directory, err := callkernel.NewDirectory(instances...)
 	require.NoError(t, err)
 	caller.Config.Directory = directory
@@ -262,7 +262,7 @@ func TestNewAddressEndsDialToSilentOldAddress(t *testing.T) {
 	startNode(callee, handleRefund)
 	startNode(caller)
 	id := kerneltest.Call(caller, refund, 1)
-	accepted, err := silentServer.Listener.Accept()
+	accepted, err := unresponsiveServer.Listener.Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
 

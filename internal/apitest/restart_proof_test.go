@@ -17,7 +17,7 @@ func dropRestartProof(node *kerneltest.Node) {
 	node.Environment.OpenRestartProof = func(string, string) (base.RestartProof, error) { return nil, errors.ErrUnsupported }
 }
 
-func TestRolledBackSingleCopyRepeatsNoCallWhileCalleeIsSilent(t *testing.T) {
+func TestRolledBackSingleCopyRepeatsNoCallWhileCalleeIsUnresponsive(t *testing.T) {
 	for _, host := range []string{"running", "rebooted"} {
 		t.Run(host, func(t *testing.T) {
 			ctx, nodes := newCluster(t, "booking-1", "payments-1", "payments-2")

@@ -21,7 +21,7 @@ func newUnprovedPair(t *testing.T) (_ context.Context, unproved, peer *kerneltes
 	return ctx, unproved, peer
 }
 
-func TestRolledBackDatabaseServesNoClientWhilePeerIsSilent(t *testing.T) {
+func TestRolledBackDatabaseServesNoClientWhilePeerIsUnresponsive(t *testing.T) {
 	ctx, caller, callee := startPair(t, handleCharge)
 	id := completeCall(t, caller, charge, 1)
 	restore := backUpDatabase(t, caller)

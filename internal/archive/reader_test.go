@@ -111,16 +111,16 @@ func TestFixtureOfEveryVersionIsRestored(t *testing.T) {
 					s.requireRowCount(index+1, at)
 				}
 				s.requireRowCount(fixtureRowCount, time.Time{})
-				survey := s.surveyInstance()
-				assert.Empty(t, survey.Problems)
-				require.Len(t, survey.Periods, 1)
-				assert.Equal(t, 2, survey.Periods[0].Bases)
+				inventory := s.buildInventory()
+				assert.Empty(t, inventory.Problems)
+				require.Len(t, inventory.Periods, 1)
+				assert.Equal(t, 2, inventory.Periods[0].Bases)
 			})
 		}
 	}
 }
 
-// Whichever object is damaged or missing, a restore returns the right rows or an error, and the survey reports it.
+// Whichever object is damaged or missing, a restore returns the right rows or an error, and the inventory reports it.
 func TestNoDamageGivesWrongRows(t *testing.T) {
 	for name, damage := range map[string]func(path string, content []byte) error{
 		"missing":   func(path string, _ []byte) error { return os.Remove(path) },
@@ -146,8 +146,8 @@ func TestNoDamageGivesWrongRows(t *testing.T) {
 					}
 				}
 				// Without a manifest, its pages look like those of an unfinished base. The first segment precedes every base's end.
-				if isSilent := name == "missing" && (strings.Contains(path, "bases") || index == 0); !isSilent {
-					assert.NotEmpty(t, s.surveyInstance().Problems, path)
+				if isUnresponsive := name == "missing" && (strings.Contains(path, "bases") || index == 0); !isUnresponsive {
+					assert.NotEmpty(t, s.buildInventory().Problems, path)
 				}
 				require.NoError(t, os.WriteFile(path, content, 0o600))
 			}

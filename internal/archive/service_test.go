@@ -243,11 +243,11 @@ func (s *testService) listFiles(element string) (paths []string) {
 	return paths
 }
 
-func (s *testService) surveyInstance() archive.Survey {
+func (s *testService) buildInventory() archive.Inventory {
 	s.t.Helper()
 	reader, err := s.openReader()
 	require.NoError(s.t, err)
-	survey, err := reader.SurveyInstance(s.ctx, instanceName, func(int64) {})
+	inventory, err := reader.BuildInventory(s.ctx, instanceName, func(int64) {})
 	require.NoError(s.t, err)
-	return survey
+	return inventory
 }

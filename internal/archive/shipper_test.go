@@ -39,9 +39,9 @@ func TestEachCommitCanBeRestoredAcrossMoves(t *testing.T) {
 		s.requireRowCount(rowCount, at)
 	}
 	s.requireRowCount(0, time.Time{})
-	survey := s.surveyInstance()
-	assert.Empty(t, survey.Problems)
-	assert.Len(t, survey.Periods, 1)
+	inventory := s.buildInventory()
+	assert.Empty(t, inventory.Problems)
+	assert.Len(t, inventory.Periods, 1)
 	assert.LessOrEqual(t, len(s.listFiles("bases")), 2, "a successor continues the chain, unless the first base is still being written")
 }
 
@@ -127,9 +127,9 @@ func TestLongOutageIsReportedAsGap(t *testing.T) {
 	rowCount, err := s.restoreRowCount(archive.Target{At: during, AllowsEarlier: true})
 	require.NoError(t, err)
 	assert.Equal(t, 1, rowCount)
-	survey := s.surveyInstance()
-	assert.Len(t, survey.Periods, 2)
-	assert.Empty(t, survey.Problems)
+	inventory := s.buildInventory()
+	assert.Len(t, inventory.Periods, 2)
+	assert.Empty(t, inventory.Problems)
 }
 
 func TestRolledBackSingleCopyBeginsAnotherHistory(t *testing.T) {
@@ -203,12 +203,12 @@ func TestRetentionDeletesOnlyEarlierStates(t *testing.T) {
 	stoppedAt := time.Now()
 
 	assert.FileExists(t, foreignFile)
-	survey := s.surveyInstance()
-	assert.Empty(t, survey.Problems)
-	require.Len(t, survey.Periods, 1)
-	assert.GreaterOrEqual(t, stoppedAt.Sub(survey.Periods[0].From), s.config.Retention)
+	inventory := s.buildInventory()
+	assert.Empty(t, inventory.Problems)
+	require.Len(t, inventory.Periods, 1)
+	assert.GreaterOrEqual(t, stoppedAt.Sub(inventory.Periods[0].From), s.config.Retention)
 	s.requireRowCount(s.rowCount, time.Time{})
-	if _, err := s.restoreRowCount(archive.Target{At: first}); survey.Periods[0].From.After(first) {
+	if _, err := s.restoreRowCount(archive.Target{At: first}); inventory.Periods[0].From.After(first) {
 		assert.ErrorContains(t, err, "it begins at")
 	}
 }
@@ -258,7 +258,7 @@ func TestForcedReplicaBeginsAnotherHistory(t *testing.T) {
 	s.waitUntilArchived()
 	s.requireRowCount(1, before)
 	s.requireRowCount(3, time.Time{})
-	assert.Len(t, s.surveyInstance().Periods, 2)
+	assert.Len(t, s.buildInventory().Periods, 2)
 }
 
 func TestSuccessorBeginsAnotherHistory(t *testing.T) {

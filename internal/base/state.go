@@ -49,7 +49,7 @@ func (s *State) UnmarshalText(text []byte) error {
 type Mode string
 
 const (
-	// ModeVerifying lasts while Open asks witnesses and recent peers for objections.
+	// ModeVerifying lasts while Open asks witnesses and recent peers for proof of lost commits.
 	ModeVerifying Mode = "verifying"
 	// ModeUnconfirmed is a new database that no witness has confirmed. It commits only locally.
 	ModeUnconfirmed Mode = "unconfirmed"

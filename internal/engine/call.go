@@ -40,26 +40,26 @@ func (c *Call) loadPayloads(reader store.Reader, payloads Payloads) (err error) 
 func (e *Engine) fillCall(call *Call, record *record.CallRecord, payloads Payloads) error {
 	call.CallRecord, call.Callee = *record, e.machine.GetPeerName(record.Channel)
 	call.IsUnconfirmed = e.machine.GetEarlyResults().IsUnconfirmed(record)
-	call.applyRevisionFloor(e.machine.GetFailureRevisionFloor())
+	call.applyRevisionLowerBound(e.machine.GetFailureRevisionLowerBound())
 	return call.loadPayloads(store.NewReader(e.db), payloads)
 }
 
-func (c *Call) needsRevisionFloor() bool { return c.State.IsFinal() && c.State != base.StateDone }
+func (c *Call) needsRevisionLowerBound() bool { return c.State.IsFinal() && c.State != base.StateDone }
 
-// applyRevisionFloor takes the result of protocol.GetFailureRevisionFloor.
-func (c *Call) applyRevisionFloor(floor uint64) {
-	if c.needsRevisionFloor() {
-		c.Revision = protocol.RaiseRevision(c.Revision, floor)
+// applyRevisionLowerBound takes the result of protocol.GetFailureRevisionLowerBound.
+func (c *Call) applyRevisionLowerBound(lowerBound uint64) {
+	if c.needsRevisionLowerBound() {
+		c.Revision = protocol.RaiseRevision(c.Revision, lowerBound)
 	}
 }
 
 // completeFromSnapshot is fillCall without the payloads, for a record that reader has returned.
 func (c *Call) completeFromSnapshot(reader store.Reader) (err error) {
-	if c.Callee, err = reader.ReadPeerName(c.Channel); err != nil || !c.needsRevisionFloor() {
+	if c.Callee, err = reader.ReadPeerName(c.Channel); err != nil || !c.needsRevisionLowerBound() {
 		return err
 	}
 	meta, _, err := reader.ReadMeta()
-	c.applyRevisionFloor(protocol.GetFailureRevisionFloor(meta.Incarnation))
+	c.applyRevisionLowerBound(protocol.GetFailureRevisionLowerBound(meta.Incarnation))
 	return err
 }
 

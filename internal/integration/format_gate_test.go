@@ -44,8 +44,8 @@ func TestKeepOldFormatsOnOneNodeHoldsTheGate(t *testing.T) {
 		s.configs[last].KeepOldFormats = true
 		s.formService(makeIndexes(nodeCount)...)
 		restartLastNode(true)
-		s.waitUntil("the instances run", func() bool { return s.hasStoredFormat(record.DecisionFormat) })
-		s.requireFor(time.Second, "the gate is shut", func() bool { return s.nodes[0].GetStats().Membership.DatabaseFormat == record.DecisionFormat })
+		s.waitUntil("the instances run", func() bool { return s.hasStoredFormat(record.Format7) })
+		s.requireFor(time.Second, "the gate is shut", func() bool { return s.nodes[0].GetStats().Membership.DatabaseFormat == record.Format7 })
 
 		restartLastNode(false)
 		s.waitUntil("the format rises", func() bool { return s.hasStoredFormat(record.FormatVersion) })

@@ -11,7 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-// A node that has never been heard of may run a release that reads only format 7.
+// A node that has never reported may run a release that reads only format 7.
 func TestReplicatedDatabaseKeepsItsFormatUntilEveryNodeIsKnownToBeUpgraded(t *testing.T) {
 	t.Parallel()
 	cluster := kerneltest.NewCluster(t, "customs-1", "customs-2", "customs-3", "customs-4")

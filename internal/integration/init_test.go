@@ -502,7 +502,7 @@ func TestRepeatedReplacementReachesNodeThatHasAdoptedTheOldID(t *testing.T) {
 	s.recoverInstances()
 }
 
-func TestInitNamesSilentNodeOfAddedInstance(t *testing.T) {
+func TestInitNamesUnresponsiveNodeOfAddedInstance(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 2, callkernel.Service{Replicas: 1})
 	s.setDevelopment(false)

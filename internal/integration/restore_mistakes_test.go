@@ -43,7 +43,7 @@ func TestOfflineRecoveryRefusesInstanceThatOtherNodesRun(t *testing.T) {
 	require.Equal(t, 1, s.countBackedUpRows("ledger-0"))
 }
 
-func TestOfflineRecoveryOfBackupNeedsForceWhileNodesAreSilent(t *testing.T) {
+func TestOfflineRecoveryOfBackupNeedsForceWhileNodesAreUnresponsive(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 3, callkernel.Service{})
 	s.startWithInit(0, 1, 2)
@@ -94,7 +94,7 @@ func TestRecoveryRefusesGroupThatRestoreHasReplaced(t *testing.T) {
 	})
 }
 
-func TestRecoveryOfRetiredGroupNeedsForceWhileItsSuccessorIsSilent(t *testing.T) {
+func TestRecoveryOfRetiredGroupNeedsForceWhileItsSuccessorIsUnresponsive(t *testing.T) {
 	t.Parallel()
 	s := newLedgerService(t, 6, callkernel.Service{Instances: 1})
 	s.otherEntries = []callkernel.Instance{{Name: "shop-1", Service: "shop", Address: kerneltest.ReserveAddress(t)}}

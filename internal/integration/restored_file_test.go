@@ -183,7 +183,7 @@ func TestRestoreThatLacksANodeSaysSo(t *testing.T) {
 	require.Equal(t, 1, s.countBackedUpRows("ledger.0"))
 }
 
-func TestForceRestoresBackupWhileMemberIsSilent(t *testing.T) {
+func TestForceRestoresBackupWhileMemberIsUnresponsive(t *testing.T) {
 	s, backup := loseDisksOneAfterAnother(t)
 	s.abortNodes(2)
 	s.restoreFile(1, "ledger.0", backup)

@@ -182,7 +182,7 @@ func (r Record) WithNode(node Node) Record {
 		node.Version = max(node.Version, known.Version+1)
 	}
 	switch previous, _ := r.FindNode(node.Name); {
-	case !node.HasDeparted() || r.DatabaseFormat < record.DecisionFormat:
+	case !node.HasDeparted() || r.DatabaseFormat < record.Format7:
 		node.DepartureVersion = 0
 	case previous.HasDeparted():
 		node.DepartureVersion = previous.DepartureVersion

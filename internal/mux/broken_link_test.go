@@ -89,7 +89,7 @@ func (f *fixture) startContactNodes(peerCount int) (service, peers []*contactNod
 }
 
 // runContactTicks returns the time until a node of service reports a broken link, or 0 if none does within duration. As in a node,
-// only the one that shares a group with the first, which is the second, gets its silent peers.
+// only the one that shares a group with the first, which is the second, gets its unresponsive peers.
 func (f *fixture) runContactTicks(service []*contactNode, duration time.Duration) time.Duration {
 	for start := f.Elapsed(); f.Elapsed()-start < duration; {
 		f.Sleep(tickInterval)
@@ -97,7 +97,7 @@ func (f *fixture) runContactTicks(service []*contactNode, duration time.Duration
 			var others []mux.ContactReport
 			for _, other := range slices.Delete(slices.Clone(service), index, index+1) {
 				if others = append(others, other.report); index == 2 {
-					others[len(others)-1].Silent = nil
+					others[len(others)-1].Unresponsive = nil
 				}
 			}
 			var broken []mux.Peer
@@ -117,7 +117,7 @@ func TestSlowHandshakeIsNoBrokenLink(t *testing.T) {
 		assert.Zero(t, f.runContactTicks(service, 10*time.Second))
 		assert.NotEmpty(t, service[1].report.Reached)
 		assert.Zero(t, f.runContactTicks(service, time.Minute))
-		assert.Empty(t, service[0].report.Silent)
+		assert.Empty(t, service[0].report.Unresponsive)
 	})
 }
 
@@ -264,14 +264,14 @@ func checkShortenedTest(t *testing.T, peerCount int) {
 					reached.TimeoutFactor = 10
 				}
 				f.Sleep(tickInterval)
-				_, broken := service[0].CheckContacts([]mux.ContactReport{{Silent: []mux.Peer{peer}, Reached: []mux.ReachedPeer{reached}}}, 1, false)
+				_, broken := service[0].CheckContacts([]mux.ContactReport{{Unresponsive: []mux.Peer{peer}, Reached: []mux.ReachedPeer{reached}}}, 1, false)
 				assert.Empty(t, broken, "tick %d after %d congested ones", tick, congestedTicks)
 			}
 		})
 	}
 }
 
-func TestPeerThatIsWatchedForAnotherNodeIsReportedOnceItFallsSilent(t *testing.T) {
+func TestPeerThatIsWatchedForAnotherNodeIsReportedOnceItBecomesUnresponsive(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		service, _ := f.startContactNodes(1)
 		watcher, peers := service[0], []mux.Peer{{Service: "b", Target: "b-0"}}
@@ -281,11 +281,11 @@ func TestPeerThatIsWatchedForAnotherNodeIsReportedOnceItFallsSilent(t *testing.T
 				watcher.report, _ = watcher.CheckContacts(others, 1, false)
 			}
 		}
-		runTicks(2, mux.ContactReport{Silent: peers})
+		runTicks(2, mux.ContactReport{Unresponsive: peers})
 		assert.Len(t, watcher.report.Reached, 1)
 
 		watcher.droppedPeer = "b-0"
 		runTicks(4)
-		assert.Equal(t, peers, watcher.report.Silent)
+		assert.Equal(t, peers, watcher.report.Unresponsive)
 	})
 }

@@ -11,24 +11,24 @@ import (
 
 // A node cannot tell a broken link from a dead peer, but its service can: the link is broken if another node reaches the peer.
 //
-//  1. A node watches a peer that does not answer a probe (probes.go) or whose link has closed, and reports it as silent.
+//  1. A node watches a peer that does not answer a probe (probes.go) or whose link has closed, and reports it as unresponsive.
 //  2. The nodes that could take its instances then watch that peer too, and report it as reached while it answers them.
 //  3. A peer that another node has reached is behind a broken link if it fails a test (isUnreachable).
 //
 // The durations are numbers of the ticks that CheckContacts has not skipped, so a node that was paused blames no peer.
-// Overloaded peers are silent too, and watches add to their load (journal/saturated-hosts.md).
+// Overloaded peers are unresponsive too, and watches add to their load (journal/saturated-hosts.md).
 //
 // Invariants:
 //   - A dial in progress fails no test: a handshake can take any time on a busy host, and a connection attempt has its own timeout.
 //   - A link that carries calls fails a test only if the peer, this node and the reporter are all free of congestion.
 //   - A report starts a watch only on the nodes that it concerns, so watches do not spread through a service.
-//   - A slow peer gets the same probes from each of its hundreds of peers, so their rate falls with its timeout factor and its silence.
+//   - A slow peer gets the same probes from each of its hundreds of peers, so their rate falls with its timeout factor and its unresponsiveness.
 //     It gets a test dial only once nothing at all has arrived from it.
 //   - A congested node, and one that has spent its budget, skips ticks, which bounds its traffic and lengthens its timeouts.
 const (
-	// A peer is silent after silentTicks without an answer. A test takes unreachableTicks, times the highest timeout factor.
-	silentTicks      = 2
-	unreachableTicks = 4
+	// A peer is unresponsive after unresponsiveTicks without an answer. A test takes unreachableTicks, times the highest timeout factor.
+	unresponsiveTicks = 2
+	unreachableTicks  = 4
 	// watchTicks is how long a peer is watched without a reason, and maxWatches bounds the work that dead peers cause.
 	watchTicks = 15
 	maxWatches = 16
@@ -60,7 +60,7 @@ type Peer struct {
 type ReachedPeer struct {
 	Peer
 	// TimeoutFactor is the higher of those of the reporter and the peer. It also covers the ticks that the reporter skips, since
-	// it reports a peer that has died for silentTicks more.
+	// it reports a peer that has died for unresponsiveTicks more.
 	TimeoutFactor int `json:"timeout_factor,omitempty"`
 	// MissedNode is a node of this service for whose instance the peer keeps searching, or empty.
 	MissedNode string `json:"missed_node,omitempty"`
@@ -69,9 +69,9 @@ type ReachedPeer struct {
 
 // ContactReport is what a node tells the other nodes of its service about the peers that it watches.
 type ContactReport struct {
-	Silent  []Peer        `json:"silent,omitempty"`
-	Reached []ReachedPeer `json:"reached,omitempty"`
-	// SharesNoGroup is set by a receiver that could not take the reporter's instances, and so does not probe its silent peers.
+	Unresponsive []Peer        `json:"silent,omitempty"`
+	Reached      []ReachedPeer `json:"reached,omitempty"`
+	// SharesNoGroup is set by a receiver that could not take the reporter's instances, and so does not probe its unresponsive peers.
 	SharesNoGroup bool `json:"-"`
 }
 
@@ -92,7 +92,7 @@ type contactTable struct {
 	isSlow bool
 	// tickDeadline is when the next tick counts as stopped, or 0 on a quiescent node.
 	tickDeadline time.Duration
-	// blockedQueryEnd is blockedQueryHold after a query last waited for a silent peer.
+	// blockedQueryEnd is blockedQueryHold after a query last waited for an unresponsive peer.
 	blockedQueryEnd time.Duration
 	// report and broken are the results of the latest tick that was not skipped.
 	report ContactReport
@@ -113,7 +113,7 @@ func (t *contactTable) admitTick(timeoutFactor int) bool {
 
 func (t *contactTable) notePause() { t.pauseEnd = t.tick + watchTicks }
 
-// SetSlow says whether this node is much slower than its replicas. Its peers then take its silence for congestion, which its own timeout
+// SetSlow says whether this node is much slower than its replicas. Its peers then take its unresponsiveness for congestion, which its own timeout
 // factor shows only later.
 func (m *Mux) SetSlow(isSlow bool) {
 	m.mutex.Lock()
@@ -121,7 +121,7 @@ func (m *Mux) SetSlow(isSlow bool) {
 	m.contacts.isSlow = isSlow
 }
 
-// getAnswerFactor returns by how much a peer should lengthen its wait for this node's greetings.
+// getAnswerFactor returns by how much a peer should lengthen its wait for this node's handshake replies.
 func (m *Mux) getAnswerFactor() int {
 	if m.contacts.isSlow {
 		return maxAnswerFactor
@@ -151,15 +151,15 @@ func (m *Mux) getAnswerTicks(answerFactor int) int { return max(answerFactor/m.t
 
 type watch struct {
 	Peer
-	// silence counts the ticks since the latest answer, and the others those of them in which that link was open.
-	silence, sharedSilence, internalSilence int
+	// unansweredTicks counts the ticks since the latest answer, and the others those of them in which that link was open.
+	unansweredTicks, sharedUnansweredTicks, internalUnansweredTicks int
 	// firstDialFailure and lastDialFailure are the ticks in which dials have failed since that answer, or 0.
 	firstDialFailure, lastDialFailure int
 	// probeCount counts the probes since that answer, and probedAt is the tick of the latest probe.
 	probeCount, probedAt int
 	// isBroken lasts until the next answer.
 	isBroken bool
-	// isOwn says that this node has noticed the silence itself.
+	// isOwn says that this node has noticed the unresponsiveness itself.
 	isOwn bool
 	// answerFactor is the timeout factor in the peer's latest answer, or 0 without one.
 	answerFactor int
@@ -176,9 +176,10 @@ type watch struct {
 	peerMoveEnd int
 }
 
-// restartTest forgets all failures, apart from a silence of up to maxSilence ticks.
-func (w *watch) restartTest(maxSilence int) {
-	w.silence, w.sharedSilence, w.internalSilence = min(w.silence, maxSilence), min(w.sharedSilence, maxSilence), min(w.internalSilence, maxSilence)
+// restartTest forgets all failures, apart from at most maxTicks unanswered ticks.
+func (w *watch) restartTest(maxTicks int) {
+	w.unansweredTicks, w.sharedUnansweredTicks, w.internalUnansweredTicks =
+		min(w.unansweredTicks, maxTicks), min(w.sharedUnansweredTicks, maxTicks), min(w.internalUnansweredTicks, maxTicks)
 	w.firstDialFailure, w.lastDialFailure, w.probeCount, w.isBroken = 0, 0, 0, false
 }
 
@@ -199,10 +200,10 @@ func (t *contactTable) addWatch(peer Peer) *watch {
 	return w
 }
 
-// suspect watches a peer that has not answered on its shared link for silence ticks.
-func (t *contactTable) suspect(peer Peer, silence int) {
+// suspect watches a peer that has not answered on its shared link for unansweredTicks.
+func (t *contactTable) suspect(peer Peer, unansweredTicks int) {
 	if w := t.addWatch(peer); w != nil && !w.isOwn {
-		w.isOwn, w.silence, w.sharedSilence = true, max(w.silence, silence), max(w.sharedSilence, silence)
+		w.isOwn, w.unansweredTicks, w.sharedUnansweredTicks = true, max(w.unansweredTicks, unansweredTicks), max(w.sharedUnansweredTicks, unansweredTicks)
 	}
 }
 
@@ -220,12 +221,12 @@ func (m *Mux) HasSuspicions() bool {
 	return len(m.contacts.watches) > 0 || slices.ContainsFunc(m.listOpenLinks(), func(l *link) bool { return l.probeAge > 1 })
 }
 
-func (m *Mux) noteGreeting(l *link, greeting controlFrame) {
-	l.probeAge, l.answerFactor, l.health = 0, int(min(cmp.Or(greeting.timeoutFactor, slowAnswerFactor), maxAnswerFactor)), greeting.health
+func (m *Mux) noteHandshakeReply(l *link, handshakeReply controlFrame) {
+	l.probeAge, l.answerFactor, l.health = 0, int(min(cmp.Or(handshakeReply.timeoutFactor, slowAnswerFactor), maxAnswerFactor)), handshakeReply.health
 	for _, w := range m.contacts.watches {
 		if w.Service == l.service && l.leadsTo(w.Target) {
 			w.restartTest(0)
-			w.answerFactor, w.peerFactor, w.answerHealth, w.peerMoveEnd = l.answerFactor, l.answerFactor, greeting.health, 0
+			w.answerFactor, w.peerFactor, w.answerHealth, w.peerMoveEnd = l.answerFactor, l.answerFactor, handshakeReply.health, 0
 		}
 	}
 }
@@ -271,22 +272,22 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 		m.probeLinks(isQuiescent)
 		isRequested := m.watchReportedPeers(others)
 		for _, w := range t.watches {
-			isReached, isSilent := w.reachedFactor > 0, m.isSilent(w)
+			isReached, isUnresponsive := w.reachedFactor > 0, m.isUnresponsive(w)
 			if isUnreachable := m.isUnreachable(w); isUnreachable && isReached {
 				w.isBroken = true
 				delete(t.failedAt, w.Peer) // The peer is not restarting, so this node may vouch for it once the link works.
-			} else if isUnreachable || w.isOwn && !isReached && w.silence >= unreachableTicks*m.getAnswerTicks(w.answerFactor) {
+			} else if isUnreachable || w.isOwn && !isReached && w.unansweredTicks >= unreachableTicks*m.getAnswerTicks(w.answerFactor) {
 				t.failedAt[w.Peer] = t.tick
 			}
 			_, hasFailed := t.failedAt[w.Peer]
 			switch isMissing := t.tick < w.searchEnd; {
-			case isSilent && isReached:
-				if w.neededAt, own.Silent = t.tick, append(own.Silent, w.Peer); w.isBroken && !m.leaveLinkToPeer(w, others) {
+			case isUnresponsive && isReached:
+				if w.neededAt, own.Unresponsive = t.tick, append(own.Unresponsive, w.Peer); w.isBroken && !m.leaveLinkToPeer(w, others) {
 					broken = append(broken, w.Peer)
 				}
-			case isSilent && w.isOwn:
-				own.Silent = append(own.Silent, w.Peer)
-			case !isSilent && w.answerFactor > 0 && !hasFailed && (isRequested[w.Peer] || isMissing):
+			case isUnresponsive && w.isOwn:
+				own.Unresponsive = append(own.Unresponsive, w.Peer)
+			case !isUnresponsive && w.answerFactor > 0 && !hasFailed && (isRequested[w.Peer] || isMissing):
 				reached := ReachedPeer{Peer: w.Peer, TimeoutFactor: max(timeoutFactor, w.answerFactor, t.interval), LinkHealth: w.answerHealth}
 				if isMissing {
 					reached.MissedNode = w.missedNode
@@ -300,8 +301,8 @@ func (m *Mux) CheckContacts(others []ContactReport, timeoutFactor int, isQuiesce
 	return own, broken
 }
 
-func (m *Mux) isSilent(w *watch) bool {
-	return w.silence >= silentTicks*m.getAnswerTicks(w.answerFactor)
+func (m *Mux) isUnresponsive(w *watch) bool {
+	return w.unansweredTicks >= unresponsiveTicks*m.getAnswerTicks(w.answerFactor)
 }
 
 // getTestTicks returns for how many ticks, skipped ones excluded, a link to the peer of w may leave its probes unanswered.
@@ -329,15 +330,16 @@ func (m *Mux) GetLinkTimeoutFactor(peer Peer) int {
 // isUnreachable reports whether the peer has failed a test.
 func (m *Mux) isUnreachable(w *watch) bool {
 	testTicks, isCongested := m.getTestTicks(w), max(w.reachedFactor, w.peerFactor, m.timeoutFactor) > 1
-	return w.internalSilence >= testTicks || w.lastDialFailure-w.firstDialFailure >= testTicks || !isCongested && w.sharedSilence >= testTicks
+	return w.internalUnansweredTicks >= testTicks || w.lastDialFailure-w.firstDialFailure >= testTicks ||
+		!isCongested && w.sharedUnansweredTicks >= testTicks
 }
 
-// watchReportedPeers sets each reachedFactor, and returns the peers that other nodes report as silent.
+// watchReportedPeers sets each reachedFactor, and returns the peers that other nodes report as unresponsive.
 func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]bool) {
 	t, self := &m.contacts, Peer{m.options.Service, m.options.Node}
 	isRequested, reachedFactors := map[Peer]bool{}, map[Peer]int{}
 	for _, other := range others {
-		for _, peer := range other.Silent {
+		for _, peer := range other.Unresponsive {
 			if _, hasFailed := t.failedAt[peer]; peer != self && !hasFailed && !other.SharesNoGroup {
 				isRequested[peer] = t.addWatch(peer) != nil
 			}
@@ -357,10 +359,10 @@ func (m *Mux) watchReportedPeers(others []ContactReport) (isRequested map[Peer]b
 		case w.reachedFactor == 0:
 			w.firstDialFailure, w.lastDialFailure = 0, 0
 		case wasReached: // The test continues.
-		case w.silence > testTicks+1: // A peer that has been down for a while may only just have returned.
-			w.restartTest(silentTicks)
+		case w.unansweredTicks > testTicks+1: // A peer that has been down for a while may only just have returned.
+			w.restartTest(unresponsiveTicks)
 		case w.probeCount > unreachableTicks: // The latest probe may precede its return.
-			w.restartTest(max(testTicks-unreachableTicks, silentTicks))
+			w.restartTest(max(testTicks-unreachableTicks, unresponsiveTicks))
 		}
 	}
 	return isRequested
@@ -373,29 +375,30 @@ func (m *Mux) continueWatch(w *watch, isRequested bool, due *events) bool {
 		target = address
 	}
 	shared, internal := m.findSharedLink(linkKey{target: w.Target}, w.Service), m.findSharedLink(linkKey{target, true}, w.Service)
-	if shared != nil && shared.probeAge >= silentTicks && w.silence < silentTicks { // A new watch would need a new internal link.
+	if shared != nil && shared.probeAge >= unresponsiveTicks && w.unansweredTicks < unresponsiveTicks { // A new watch would need a new internal link.
 		w.neededAt = m.contacts.tick
 	}
 	hasEnded := m.contacts.tick-w.neededAt > watchTicks
-	// A connection that has been silent for long may retransmit only after a further minute.
+	// A connection that has been unresponsive for long may retransmit only after a further minute.
 	if internal != nil && internal.dialedTarget != "" && w.Service != m.options.Service &&
-		(hasEnded || w.internalSilence > m.getTestTicks(w)+watchTicks) {
+		(hasEnded || w.internalUnansweredTicks > m.getTestTicks(w)+watchTicks) {
 		m.closeLink(internal, errUnanswered, due)
 		internal = nil
 	}
 	if hasEnded {
 		return false
 	}
-	w.silence++
+	w.unansweredTicks++
 	if w.peerFactor == 0 && shared != nil {
 		w.peerFactor = shared.answerFactor
 	}
 	sendsProbe := m.admitProbe(w)
-	w.sharedSilence, w.internalSilence = probeOpenLink(shared, w.sharedSilence, sendsProbe), probeOpenLink(internal, w.internalSilence, sendsProbe)
+	w.sharedUnansweredTicks, w.internalUnansweredTicks =
+		probeOpenLink(shared, w.sharedUnansweredTicks, sendsProbe), probeOpenLink(internal, w.internalUnansweredTicks, sendsProbe)
 	// A handshake costs a slow or restarting peer far more than a probe, so it must be able to decide something.
-	needsTest := w.reachedFactor > 0 && (shared == nil || min(w.sharedSilence, m.contacts.tick-shared.receiveTick) > m.getTestTicks(w))
+	needsTest := w.reachedFactor > 0 && (shared == nil || min(w.sharedUnansweredTicks, m.contacts.tick-shared.receiveTick) > m.getTestTicks(w))
 	needsContact := shared == nil && !w.isOwn && (isRequested || m.contacts.tick < w.searchEnd)
-	if internal == nil && (needsTest || needsContact) && (w.silence <= unreachableTicks || w.silence%redialTicks == 0) {
+	if internal == nil && (needsTest || needsContact) && (w.unansweredTicks <= unreachableTicks || w.unansweredTicks%redialTicks == 0) {
 		m.contacts.spentBudget += dialCost
 		m.dialWatchedPeer(w)
 	}
@@ -415,15 +418,15 @@ func (m *Mux) admitProbe(w *watch) bool {
 	return true
 }
 
-// probeOpenLink takes a link, or nil, and skips one whose answer this node cannot read. It returns the next value of the link's silence.
-func probeOpenLink(l *link, silence int, sendsProbe bool) int {
+// probeOpenLink takes a link, or nil, and skips one whose answer this node cannot read. It returns the next value of the link's unansweredTicks.
+func probeOpenLink(l *link, unansweredTicks int, sendsProbe bool) int {
 	if l == nil || l.conn == nil || l.pausedCount > 0 {
 		return 0
 	}
 	if sendsProbe {
 		l.sendOffer()
 	}
-	return silence + 1
+	return unansweredTicks + 1
 }
 
 // dialWatchedPeer dials the peer. If that has only ever dialed this node, it tries the next address of the peer's service.

@@ -33,7 +33,7 @@ func (n *refusingNetwork) Dial(peer, _ string) {
 }
 
 // In an overloaded fleet, every node suspects ever new peers.
-func TestDialsToSilentPeersAreBounded(t *testing.T) {
+func TestDialsToUnresponsivePeersAreBounded(t *testing.T) {
 	const peerCount, duration = 100, time.Minute
 	var entries []directory.Instance
 	for index := range peerCount + 1 {
@@ -71,7 +71,7 @@ func TestPeerThatCannotBeProbedIsNotReportedAsReached(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		names := f.listNodesOfServiceA(2)
 		watcher, peer := f.startNode(names[0]), f.startNode(names[1])
-		others := []mux.ContactReport{{Silent: []mux.Peer{{Service: "a", Target: names[1]}}}}
+		others := []mux.ContactReport{{Unresponsive: []mux.Peer{{Service: "a", Target: names[1]}}}}
 		checkContacts := func() []mux.ReachedPeer {
 			f.listNodesOfServiceA(1)
 			own, _ := watcher.CheckContacts(others, 1, false)

@@ -15,7 +15,7 @@ const ReportProtocol = "reports"
 // ErrOtherDeployment ends the dials to a node that has another deployment id than its service.
 var ErrOtherDeployment = errors.New("the node belongs to another deployment")
 
-// SetDeployment sets the id that greetings carry, and closes the links to nodes of the service that have another one. With the
+// SetDeployment sets the id that handshake replies carry, and closes the links to nodes of the service that have another one. With the
 // id 0, the node has yet to join a deployment, and shares only ReportProtocol with the nodes of any.
 func (m *Mux) SetDeployment(id uint64) {
 	m.updateFromEndpoint(func(due *events) {
@@ -26,7 +26,7 @@ func (m *Mux) SetDeployment(id uint64) {
 				continue
 			}
 			if l.isMultiplexed && id != 0 && l.node != m.options.Node {
-				m.sendGreeting(l) // The peer compares the id with its lock.
+				m.sendHandshakeReply(l) // The peer compares the id with its lock.
 			}
 			if l.isMultiplexed && l.deployment != 0 && m.sharedLinks[linkKey{l.node, l.isInternal}] == nil {
 				m.shareLink(l)

@@ -2,12 +2,12 @@ package mux
 
 // RemoveLockFields returns frame as b445def9 would have sent it.
 func RemoveLockFields(frame []byte) []byte {
-	if len(frame) == 0 || frameKind(frame[0]) != kindGreeting {
+	if len(frame) == 0 || frameKind(frame[0]) != kindHandshakeReply {
 		return frame
 	}
-	greeting, _ := decodeControlFrame(frame) // The sender has encoded it.
-	greeting.usesLocks = false
-	return greeting.encode()
+	handshakeReply, _ := decodeControlFrame(frame) // The sender has encoded it.
+	handshakeReply.usesLocks = false
+	return handshakeReply.encode()
 }
 
 // CountLinksTo returns the number of open links to node.

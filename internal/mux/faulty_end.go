@@ -8,8 +8,8 @@ import (
 // Both ends of a broken link notice it, but one move avoids it, and a faulty host has hundreds of peers (journal/fleet-10x.md).
 // So a node leaves the move to a peer that has more broken links:
 //
-//  1. The peer's greetings carry its LinkHealth, which the nodes that reach it add to their reports. A callee notices its
-//     broken links later than its callers, so the number of nodes that report the peer as silent counts too.
+//  1. The peer's handshake replies carry its LinkHealth, which the nodes that reach it add to their reports. A callee notices its
+//     broken links later than its callers, so the number of nodes that report the peer as unresponsive counts too.
 //  2. The node ignores the link for peerMoveTests times the length of a test, in which the peer hands its instances over.
 //  3. That timeout restarts while the peer is vacated. It therefore also covers the time until a repaired link is probed again.
 //
@@ -17,7 +17,7 @@ import (
 // vacated node still forwards requests.
 const (
 	peerMoveTests = 3
-	// blockedQueryHold is how long a node is not vacated after one of its queries has waited for a silent peer.
+	// blockedQueryHold is how long a node is not vacated after one of its queries has waited for an unresponsive peer.
 	blockedQueryHold = time.Minute
 )
 
@@ -34,7 +34,7 @@ type LinkHealth struct {
 func (m *Mux) getLinkHealth() LinkHealth {
 	health := LinkHealth{CanHandOver: m.contacts.tick > 0}
 	for _, w := range m.contacts.watches {
-		if w.isBroken || w.reachedFactor > 0 && m.isSilent(w) {
+		if w.isBroken || w.reachedFactor > 0 && m.isUnresponsive(w) {
 			health.BrokenLinkCount++
 		}
 	}
@@ -51,7 +51,7 @@ func (m *Mux) getLinkHealth() LinkHealth {
 // noteUnansweredStream takes a stream or a dial whose instance does not answer.
 func (m *Mux) noteUnansweredStream(s *stream) {
 	blocksStream := func(w *watch) bool {
-		return m.isSilent(w) && (s.link.leadsTo(w.Target) || s.link.getTarget() == m.addresses[w.Target])
+		return m.isUnresponsive(w) && (s.link.leadsTo(w.Target) || s.link.getTarget() == m.addresses[w.Target])
 	}
 	if s.endpoint.name == queryEndpointName && slices.ContainsFunc(m.contacts.watches, blocksStream) {
 		m.contacts.blockedQueryEnd = m.options.Scheduler.Now().Monotonic + blockedQueryHold
@@ -66,7 +66,7 @@ func (m *Mux) leaveLinkToPeer(w *watch, others []ContactReport) bool {
 	var peer LinkHealth
 	ownCount, reporterCount := m.getLinkHealth().BrokenLinkCount, uint64(1)
 	for _, other := range others {
-		if slices.Contains(other.Silent, w.Peer) {
+		if slices.Contains(other.Unresponsive, w.Peer) {
 			reporterCount++
 		}
 		for _, reached := range other.Reached {

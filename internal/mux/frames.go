@@ -13,7 +13,7 @@ type frameKind byte
 
 const (
 	kindOffer frameKind = 2 * (iota + 1)
-	kindGreeting
+	kindHandshakeReply
 	kindOpen
 	kindAccept
 	kindClose
@@ -28,7 +28,7 @@ const (
 	kindIdle
 )
 
-// offerFrame asks for a greeting.
+// offerFrame asks for a handshake reply.
 var offerFrame = [17]byte{byte(kindOffer)}
 
 // IsMultiplexed reports whether frame belongs to the multiplexer, as opposed to a link's direct stream.
@@ -38,7 +38,7 @@ func IsMultiplexed(frame []byte) bool { return len(frame) > 0 && frame[0] != 0 &
 type controlFrame struct {
 	kind frameKind
 
-	// The fields of kindGreeting.
+	// The fields of kindHandshakeReply.
 	node, service         string
 	isMovable, isInternal bool
 	needsReply            bool
@@ -77,7 +77,7 @@ type controlFrame struct {
 
 func (f *controlFrame) codeFields(c *binenc.Coder) {
 	switch f.kind {
-	case kindGreeting:
+	case kindHandshakeReply:
 		binenc.String(c, &f.node)
 		binenc.String(c, &f.service)
 		c.Bool(&f.isMovable)

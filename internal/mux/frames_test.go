@@ -12,7 +12,7 @@ import (
 func FuzzFrames(f *testing.F) {
 	f.Add(offerFrame[:])
 	f.Add(appendDataFrame(nil, 300, []byte("content")))
-	for _, kind := range []frameKind{kindGreeting, kindOpen, kindAccept, kindClose, kindLocate, kindLocation} {
+	for _, kind := range []frameKind{kindHandshakeReply, kindOpen, kindAccept, kindClose, kindLocate, kindLocation} {
 		f.Add(controlFrame{
 			kind: kind, node: "a", service: "b", isMovable: true, streamID: 300, from: "c", to: "d", term: 7, target: "e", reason: "f",
 			usesLocks: true, expectedID: 9,

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A probe is an offer, which the peer answers with a greeting, so a fault in either direction leaves it unanswered. Probes
+// A probe is an offer, which the peer answers with a handshake reply, so a fault in either direction leaves it unanswered. Probes
 // only select the peers to watch (contact.go). Their number per tick does not grow with the number of links.
 const (
 	// suspiciousSends is the number of frames without any in return after which a link is probed out of turn. The protocol
@@ -35,9 +35,9 @@ type linkContact struct {
 	probeAge int
 	// receiveTick is the tick in which the latest frame arrived.
 	receiveTick int
-	// answerFactor is the timeout factor in the peer's latest greeting.
+	// answerFactor is the timeout factor in the peer's latest handshake reply.
 	answerFactor int
-	// health is from that greeting too.
+	// health is from that handshake reply too.
 	health LinkHealth
 	// locateCount counts, until locateCountEnd, the peer's requests for the locations of instances that missedNode leads.
 	locateCount    int
@@ -91,8 +91,8 @@ func (m *Mux) probeLinks(isQuiescent bool) {
 		case l.pausedCount > 0: // This node does not read the answer.
 			l.probeAge = 0
 			t.notePause()
-		case l.probeAge >= silentTicks*m.getAnswerTicks(l.answerFactor):
-			t.suspect(Peer{l.service, l.node}, silentTicks)
+		case l.probeAge >= unresponsiveTicks*m.getAnswerTicks(l.answerFactor):
+			t.suspect(Peer{l.service, l.node}, unresponsiveTicks)
 		case l.probeAge > 0:
 			l.probeAge++
 		case probedCount < maxSuspiciousProbes && l.wasSuspicious && l.unansweredSendCount.Load() >= suspiciousSends:
@@ -117,7 +117,7 @@ func isRotationDue(tick, linkCount int, isQuiescent bool) bool {
 }
 
 // isProbedByOwnWatch reports whether a further probe of l could change nothing. A watch that another node has requested reports no
-// silence until such a probe has failed, and no watch probes a second link to its peer.
+// unresponsiveness until such a probe has failed, and no watch probes a second link to its peer.
 func (m *Mux) isProbedByOwnWatch(l *link) bool {
 	w := m.contacts.findWatch(Peer{l.service, l.node})
 	return w != nil && w.isOwn && l == m.sharedLinks[linkKey{target: w.Target}]

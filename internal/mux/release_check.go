@@ -2,7 +2,7 @@ package mux
 
 import "github.com/gulmarfreight/callkernel/internal/base"
 
-// The greetings and replication frames of b445def9 equal those of the release before it, which must never lead or vote beside this one.
+// The handshake replies and replication frames of b445def9 equal those of the release before it, which must never lead or vote beside this one.
 // Only their reports differ. So a link to such a node of the service first carries a stream that reads one report. A link belongs to
 // one process, so the result holds for as long as the link.
 

@@ -9,7 +9,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
-// Node a-2 has taken over the address of a node of service b, which another node still reports as silent.
+// Node a-2 has taken over the address of a node of service b, which another node still reports as unresponsive.
 func TestWatchOfFormerOwnerOfAddressLeavesLinkToNewOwnerOpen(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const reusedAddress = "a-2:1"
@@ -18,7 +18,7 @@ func TestWatchOfFormerOwnerOfAddressLeavesLinkToNewOwnerOpen(t *testing.T) {
 		events, peerEvents := f.listen(endpoint), f.listen(f.startNode("a-2").NewNodeEndpoint("test", true))
 		f.exchangeFrames(endpoint, events, reusedAddress, peerEvents, 20*time.Millisecond)
 
-		others := []mux.ContactReport{{Silent: []mux.Peer{{Service: "b", Target: reusedAddress}}}}
+		others := []mux.ContactReport{{Unresponsive: []mux.Peer{{Service: "b", Target: reusedAddress}}}}
 		for range 50 {
 			errorCount := len(events.errors)
 			watcher.CheckContacts(others, 1, false)

@@ -35,7 +35,7 @@ func TestLongDialSearchesOncePerSecondWhileFollowersConfirmItsNode(t *testing.T)
 	})
 }
 
-func TestUnfinishedHandshakeSearchesOnlyWhileItsLinkIsSilent(t *testing.T) {
+func TestUnfinishedHandshakeSearchesOnlyWhileItsLinkIsUnresponsive(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		var frameCount int
 		leader, caller, callerEvents := f.startSearchFixture(&frameCount, func() {})

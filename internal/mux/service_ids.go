@@ -10,10 +10,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
-// Each greeting has the id of its sender's service, which the receiver compares with its lock of that service.
+// Each handshake reply has the id of its sender's service, which the receiver compares with its lock of that service.
 //
 //   - A link with another id is closed, unless one end replaces the id of the other. It then carries only reports.
-//   - A link to a service without a lock stays open, so that "init" can read its greeting, but carries no stream and no location.
+//   - A link to a service without a lock stays open, so that "init" can read its handshake reply, but carries no stream and no location.
 //   - A node without an id is accepted. It runs no instance, unless it is a recovery or a single copy of b445def9.
 //   - So is a node of b445def9 whose service has no lock yet.
 
@@ -55,8 +55,8 @@ func (m *Mux) SetReplacedID(id directory.ServiceID) {
 	})
 }
 
-func (m *Mux) isReplacement(l *link, greeting controlFrame) bool {
-	return l.service == m.options.Service && (greeting.deployment == m.replacedID || greeting.replacedID == m.deployment)
+func (m *Mux) isReplacement(l *link, handshakeReply controlFrame) bool {
+	return l.service == m.options.Service && (handshakeReply.deployment == m.replacedID || handshakeReply.replacedID == m.deployment)
 }
 
 // CheckLocks follows a change of the directory's locks, and closes the links that contradict them.
@@ -147,7 +147,7 @@ func (p *ServiceProbe) askNode(target, service string) {
 	// The network abandons a dial when the peer's own connection arrives first.
 	if !isDialed || l != nil && l.isClosed && !l.isRefused && !l.isMultiplexed && !l.hasExpectedID {
 		if l, _ = p.mux.getLink(linkKey{target: target}, service); l != nil { // A node that cannot be dialed is not asked.
-			l.hasExpectedID = false // The peer's lock may have changed since its latest greeting.
+			l.hasExpectedID = false // The peer's lock may have changed since its latest handshake reply.
 		}
 		p.links[target] = l
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
-// releasedNetwork gives its node the greetings of b445def9.
+// releasedNetwork gives its node the handshake replies of b445def9.
 type releasedNetwork struct{ base.Network }
 
 type releasedConn struct{ base.Conn }

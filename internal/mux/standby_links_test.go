@@ -74,7 +74,7 @@ func TestMoveWaitsOnlyBrieflyForFollowerThatNeverBecomesReady(t *testing.T) {
 	})
 }
 
-func TestAnnouncementClosesStreamToSilentLeaderAndOpensNone(t *testing.T) {
+func TestAnnouncementClosesStreamToUnresponsiveLeaderAndOpensNone(t *testing.T) {
 	runTakeoverFixture(t, func(f *takeoverFixture) {
 		var announced []string
 		f.caller.WatchAnnouncements(func(peer string) { announced = append(announced, peer) })

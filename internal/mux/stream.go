@@ -32,9 +32,9 @@ type stream struct {
 	alarm         base.Alarm
 	redirectCount int
 	retryCount    int
-	// silentRetryCount counts the retry intervals since link.frameCount became lastFrameCount.
-	silentRetryCount int
-	lastFrameCount   uint64
+	// unresponsiveRetryCount counts the retry intervals since link.frameCount became lastFrameCount.
+	unresponsiveRetryCount int
+	lastFrameCount         uint64
 	// missingFrameCount is positive while the stream is in Mux.handshakes. peerTerm is 0 on a direct stream.
 	missingFrameCount int
 	peerTerm          uint64

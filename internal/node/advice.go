@@ -34,9 +34,9 @@ func (n *Node) explainReplica(status *replication.Status) string {
 		return n.explainMissingMajority(status)
 	case status.IsLeader:
 		return cmp.Or(refusal, n.explainIdleLeader(known, status), n.explainMissingCopies(status), explainSharedHost(&n.record.Record, status))
-	case n.isPinned() && known.name == n.options.Self.Name && status.Obstacle != "":
+	case n.isPinned() && known.name == n.options.Self.Name && status.BlockingReason != "":
 		return cmp.Or(status.Problem,
-			fmt.Sprintf("This node cannot run its instance yet, because %s. The instance starts when that has ended.", status.Obstacle))
+			fmt.Sprintf("This node cannot run its instance yet, because %s. The instance starts when that has ended.", status.BlockingReason))
 	default:
 		return cmp.Or(status.Problem, refusal)
 	}
@@ -67,9 +67,9 @@ func (n *Node) suggestConflictRepair(status *replication.Status) string {
 // explainRefusal says why the node does not run an instance if it leads it, or returns "".
 func (n *Node) explainRefusal(known *instance) string {
 	switch now := n.getTime(); {
-	case known.confinement.excludesOtherNodes(now):
+	case known.crashIsolation.excludesOtherNodes(now):
 		return fmt.Sprintf("Only node %s runs the instance, until the function that kills its process is found. Restart that node whenever it exits.",
-			known.confinement.node)
+			known.crashIsolation.node)
 	case known.schemaVersion > n.options.SchemaVersion:
 		return fmt.Sprintf("The instance has schema version %d, but this node has %d. Deploy a build with SchemaVersion %[1]d or higher, "+
 			"also if it rolls the code back.", known.schemaVersion, n.options.SchemaVersion)
@@ -124,9 +124,9 @@ func (n *Node) explainIdleLeader(known *instance, status *replication.Status) st
 		return ""
 	case known.name != n.options.Self.Name && (n.isPinned() || n.members.isPinned(known.name)):
 		return fmt.Sprintf("Only node %s runs the instance, because it uses Open. Start that node, or check its problems.", known.name)
-	case status.Obstacle != "":
+	case status.BlockingReason != "":
 		return fmt.Sprintf("No other node can run the instance, and this one cannot yet, because %s. The instance starts when that has ended.",
-			status.Obstacle)
+			status.BlockingReason)
 	case n.isLeaving:
 		return "This node is shutting down, and no other node can run the instance. Start one."
 	}
@@ -134,57 +134,57 @@ func (n *Node) explainIdleLeader(known *instance, status *replication.Status) st
 }
 
 func (n *Node) explainMissingCopies(status *replication.Status) string {
-	var silent []string
+	var unresponsive []string
 	for _, m := range status.Members {
 		if !m.IsResponding {
-			silent = append(silent, m.Node)
+			unresponsive = append(unresponsive, m.Node)
 		}
 	}
-	if status.Problem == "" || len(silent) == 0 {
+	if status.Problem == "" || len(unresponsive) == 0 {
 		return status.Problem
 	}
-	return fmt.Sprintf("%s No response from %s: start or replace that node, or check its disk and network.", status.Problem, joinNames(silent))
+	return fmt.Sprintf("%s No response from %s: start or replace that node, or check its disk and network.", status.Problem, joinNames(unresponsive))
 }
 
 // classifyVoters compares the voters of a group with what their nodes report.
-func (n *Node) classifyVoters(status *replication.Status) (intact, empty, silent []string) {
+func (n *Node) classifyVoters(status *replication.Status) (intact, empty, unresponsive []string) {
 	for _, voter := range status.Members {
 		m := n.members.byName[voter.Node]
 		switch isSelf := voter.Node == n.options.Self.Name; {
 		case !voter.IsVoter:
 		case !isSelf && !n.members.isResponding(m):
-			silent = append(silent, voter.Node)
+			unresponsive = append(unresponsive, voter.Node)
 		case isSelf && status.HasData || !isSelf && slices.Contains(m.report.Held, status.Instance):
 			intact = append(intact, voter.Node)
 		default:
 			empty = append(empty, voter.Node)
 		}
 	}
-	return intact, empty, silent
+	return intact, empty, unresponsive
 }
 
 // explainMissingMajority says why a group has no leader.
 func (n *Node) explainMissingMajority(status *replication.Status) string {
-	intact, empty, silent := n.classifyVoters(status)
-	majority, force := (len(intact)+len(empty)+len(silent))/2+1, fmt.Sprintf(`run "callkernel force %s"`, status.Instance)
+	intact, empty, unresponsive := n.classifyVoters(status)
+	majority, force := (len(intact)+len(empty)+len(unresponsive))/2+1, fmt.Sprintf(`run "callkernel force %s"`, status.Instance)
 	var lost string
 	if len(empty) > 0 {
 		lost = fmt.Sprintf("The data on %s is lost. ", joinNames(empty))
 	}
 	switch {
-	case len(silent) > 0 && len(intact)+len(silent) >= majority:
+	case len(unresponsive) > 0 && len(intact)+len(unresponsive) >= majority:
 		return fmt.Sprintf("%s%s No answer from %s. Start each with its disk, or repair the network. If a disk is gone for good, %s.",
-			lost, status.Problem, joinNames(silent), force)
-	case len(silent) > 0:
-		return fmt.Sprintf("%sNo majority has the instance any more. Start %s if possible, and then %s.", lost, joinNames(silent), force)
+			lost, status.Problem, joinNames(unresponsive), force)
+	case len(unresponsive) > 0:
+		return fmt.Sprintf("%sNo majority has the instance any more. Start %s if possible, and then %s.", lost, joinNames(unresponsive), force)
 	case len(empty) > 0 && len(intact) == 0:
 		return lost + "No replica is left. Restore a backup, and recover it."
 	case len(empty) > 0 && (len(intact) < majority || status.NeedsForce):
 		return fmt.Sprintf("%sWaiting or restarting does not help. To continue from the best copy on %s, %s.", lost, joinNames(intact), force)
 	case status.NeedsForce:
 		return fmt.Sprintf("%s To do that, %s.", status.Problem, force)
-	case status.AwaitsCopies && len(n.members.listSilentTargets()) > 0: // An outdated record lacks the nodes that have joined since.
-		return fmt.Sprintf("%s No answer from %s.", status.Problem, joinNames(n.members.listSilentTargets()))
+	case status.AwaitsCopies && len(n.members.listUnresponsiveTargets()) > 0: // An outdated record lacks the nodes that have joined since.
+		return fmt.Sprintf("%s No answer from %s.", status.Problem, joinNames(n.members.listUnresponsiveTargets()))
 	}
 	return status.Problem
 }

@@ -106,9 +106,10 @@ func (n *Node) checkIsLost(instance string) (isLost bool, _ error) {
 		return false, base.Errorf(base.CodeInvalidArgument, "service %s has no instance %q", lock.Service, instance)
 	case n.statuses[instance].HasData || n.hasRestoredFile(instance) || slices.ContainsFunc(n.members.listResponding(), hasCopy):
 		return false, nil
-	case !n.members.hasHeardAllNodes():
+	case !n.members.hasReportsOfAllNodes():
 		return false, base.Errorf(base.CodeNotReady, "these nodes may have a replica of instance %s, and have not answered node %s: %s. "+
-			"Start them, on empty disks if need be, or remove them from the directory or DNS", instance, self, formatNames(n.members.listSilentTargets()))
+			"Start them, on empty disks if need be, or remove them from the directory or DNS", instance, self,
+			formatNames(n.members.listUnresponsiveTargets()))
 	case n.options.Archive == nil:
 		return false, base.Errorf(base.CodeInvalidArgument, "no node has a replica or a backup of instance %s, and node %s has no NodeConfig.Archive",
 			instance, self)

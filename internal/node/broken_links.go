@@ -60,19 +60,20 @@ func (n *Node) checkLinks() {
 	}
 	overdue := n.replicas.ListOverduePeers()
 	for _, m := range n.members.listMembers(n.scaleTimeout(absenceTimeout)) {
-		isSilent := now-m.lastHeard > n.scaleTimeout(suspicionTimeout)
-		if contacts := m.report.Contacts; !isSilent {
+		isUnresponsive := now-m.lastReceivedAt > n.scaleTimeout(suspicionTimeout)
+		if contacts := m.report.Contacts; !isUnresponsive {
 			contacts.SharesNoGroup = !sharesGroup[m.report.Node]
 			reports = append(reports, contacts)
 		}
 		isOverdue := n.timeoutFactor <= 1 && slices.Contains(overdue, m.report.Node)
-		if m.report.IsMovable && !m.report.IsLeaving && (isSilent || isOverdue || slices.Contains(m.report.Contacts.Silent, self)) {
+		if m.report.IsMovable && !m.report.IsLeaving && (isUnresponsive || isOverdue || slices.Contains(m.report.Contacts.Unresponsive, self)) {
 			n.mux.SuspectNode(m.report.Node)
 		}
 	}
-	for _, node := range n.record.ListNodes(membership.Active) { // A link can be broken before this process has heard its node.
+	for _, node := range n.record.ListNodes(membership.Active) { // A link can be broken before this process has had a report of its node.
 		if watch := n.entries.watches[node.Name]; watch != nil && n.members.byName[node.Name] == nil {
-			if silence := now - watch.aliveTime; silence > n.scaleTimeout(suspicionTimeout) && silence <= n.scaleTimeout(absenceTimeout) {
+			if unresponsiveDuration := now - watch.aliveTime; unresponsiveDuration > n.scaleTimeout(suspicionTimeout) &&
+				unresponsiveDuration <= n.scaleTimeout(absenceTimeout) {
 				n.mux.SuspectNode(node.Name)
 			}
 		}
@@ -81,10 +82,10 @@ func (n *Node) checkLinks() {
 	n.mux.SetSlow(h.slowScore.IsSlow)
 	h.report.Contacts, failedPeers = n.mux.CheckContacts(reports, max(n.timeoutFactor, 1), n.isQuiescent)
 	failedPeers = slices.DeleteFunc(slices.Clone(failedPeers), func(peer mux.Peer) bool { // Its probes wait behind the pieces.
-		m := n.members.findHeard(peer.Target)
+		m := n.members.findReporting(peer.Target)
 		return peer.Service == self.Service && m != nil && m.report.IsReceivingSnapshot && len(m.report.Running) == 0
 	})
-	h.failedLinks = slices.DeleteFunc(h.failedLinks, func(link failedLink) bool { return !slices.Contains(h.report.Contacts.Silent, link.peer) })
+	h.failedLinks = slices.DeleteFunc(h.failedLinks, func(link failedLink) bool { return !slices.Contains(h.report.Contacts.Unresponsive, link.peer) })
 	h.brokenLinks, h.hasUncongestedBrokenLink = nil, false
 	for _, peer := range failedPeers {
 		link := n.recordFailedLink(peer, reports)
@@ -102,7 +103,7 @@ func (n *Node) recordFailedLink(peer mux.Peer, reports []mux.ContactReport) fail
 		index, s.failedLinks = len(s.failedLinks), append(s.failedLinks, failedLink{peer: peer, failedAt: n.getTime()})
 	}
 	for _, report := range reports {
-		if slices.Contains(report.Silent, peer) {
+		if slices.Contains(report.Unresponsive, peer) {
 			reporterCount++
 		}
 	}

@@ -34,7 +34,7 @@ func (n *Node) withdrawCrashesOfLiveProcesses(running *instance) {
 }
 
 // withdrawEarlierCrashes precedes the use of the stored counts, which include the takeovers whose leaders were deposed before they
-// heard their predecessors.
+// had reports of their predecessors.
 func (n *Node) withdrawEarlierCrashes(ctx context.Context, started *instance, opened *engine.Engine) error {
 	var presumedCrashes, liveProcessIDs []uint64
 	err := opened.Read(ctx, func(machine *protocol.Machine) { presumedCrashes = machine.ListPresumedCrashes() })

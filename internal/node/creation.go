@@ -85,7 +85,7 @@ func (n *Node) listCreatableInstances(missing []string) []string {
 		return slices.DeleteFunc(missing, func(name string) bool { return name != self || len(n.listAwaitedNodes()) > 0 || !n.mayCreateOwnGroup() })
 	}
 	isForming, activeCount := n.record.Formation == membership.Forming, len(n.record.ListNodes(membership.Active))
-	if n.targets.isOutdated || activeCount < n.getReplicaCount() || !n.members.hasHeardAllNodes() || !n.isUnanimous() ||
+	if n.targets.isOutdated || activeCount < n.getReplicaCount() || !n.members.hasReportsOfAllNodes() || !n.isUnanimous() ||
 		isForming && (n.record.Deployment == 0 || 2*activeCount <= len(n.record.Nodes)) {
 		return nil
 	}
@@ -119,7 +119,7 @@ func (n *Node) listAwaitedNodes() (awaited []string) {
 	self, count := n.options.Self.Name, n.getReplicaCount()
 	order := n.targets.orders[self]
 	for _, name := range order {
-		if m := n.members.findHeard(name); name != self && (m == nil || !m.isMerged) {
+		if m := n.members.findReporting(name); name != self && (m == nil || !m.isMerged) {
 			awaited = append(awaited, name)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func (n *Node) getMaxDatabaseFormat() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return min(max(n.record.DatabaseFormat, record.DecisionFormat), record.FormatVersion)
+	return min(max(n.record.DatabaseFormat, record.Format7), record.FormatVersion)
 }
 
 // hasFormat reports whether every node of the service is known to read the database format version. It requires the mutex.
@@ -27,7 +27,7 @@ func (n *Node) getReadableFormat() int {
 // limitFormat returns the latest database format to which a node lets its service rise.
 func limitFormat(readableFormat int, keepsOldFormats bool) int {
 	if keepsOldFormats {
-		return record.DecisionFormat
+		return record.Format7
 	}
 	return readableFormat
 }
@@ -48,8 +48,9 @@ func (n *Node) raiseDatabaseFormat() {
 	if n.options.isRecovery || !n.isGateOpener() || n.checkDiskID() != nil {
 		return
 	}
-	isUnheard := func(m *member) bool { return m == nil }
-	if format := n.findCommonFormat(); !n.hasFormat(format) && n.members.hasHeardAllNodes() && !n.hasLiveNode(isUnheard) && !n.needsDeadNodes() {
+	isNotAnswering := func(m *member) bool { return m == nil }
+	if format := n.findCommonFormat(); !n.hasFormat(format) && n.members.hasReportsOfAllNodes() && !n.hasLiveNode(isNotAnswering) &&
+		!n.needsDeadNodes() {
 		n.setRecord(n.record.Merge(membership.Record{DatabaseFormat: format}))
 	}
 }

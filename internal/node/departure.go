@@ -46,7 +46,7 @@ func (n *Node) listIrreplaceableNodes() (removed, departing []string) {
 		return nil, nil
 	}
 	for _, node := range n.record.ListNodes(membership.Leaving) {
-		switch m := n.members.findHeard(node.Name); {
+		switch m := n.members.findReporting(node.Name); {
 		case node.IsRestarting:
 		case m != nil && m.report.IsRemoved && (n.getService().DNS == "" || n.isOmitted(node)), node.Name == n.options.Self.Name && n.isRemoved():
 			removed = append(removed, node.Name)
@@ -58,7 +58,7 @@ func (n *Node) listIrreplaceableNodes() (removed, departing []string) {
 }
 
 // isDepartureConfirmed reports whether a leaving node was seen to shut down, or this node's directory or DNS answer omits it too.
-// Otherwise only its own answer may have been partial, and its silence is then an ordinary crash.
+// Otherwise only its own answer may have been partial, and its unresponsiveness is then an ordinary crash.
 func (n *Node) isDepartureConfirmed(node membership.Node) bool {
 	m := n.members.byName[node.Name]
 	return m != nil && m.report.IsLeaving || n.isOmitted(node)
@@ -93,7 +93,7 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 	for _, m := range n.members.listMembers(n.scaleTimeout(responseTimeout)) {
 		if n.members.isConnected(m.report.Node) {
 			entry, _ := n.record.FindNode(m.report.Node)
-			hasReturned := entry.State != membership.Active && !m.report.IsLeaving && n.getTime()-m.firstHeard < absenceTimeout
+			hasReturned := entry.State != membership.Active && !m.report.IsLeaving && n.getTime()-m.firstReceivedAt < absenceTimeout
 			d.running[m.report.Node], d.hasJoiningNode = m, d.hasJoiningNode || entry.State == membership.Joining || entry.State == "" || hasReturned
 		}
 	}
@@ -102,7 +102,7 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 	})
 	d.hasJoiningNode = d.hasJoiningNode || n.getTime()-n.departureTime < responseTimeout && n.hasUnmetNode()
 	for _, m := range n.members.listMembers(absenceTimeout) {
-		if d.running[m.report.Node] == nil && m.lastHeard < n.departureTime { // Nodes that leave together do not wait for each other.
+		if d.running[m.report.Node] == nil && m.lastReceivedAt < n.departureTime { // Nodes that leave together do not wait for each other.
 			d.absentCount++
 		}
 	}
@@ -122,7 +122,7 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 	return needs
 }
 
-// hasUnmetNode reports whether the directory or DNS has a node that this process has not heard, and may be about to connect to.
+// hasUnmetNode reports whether the directory or DNS has a node of which this process has no report, and that it may be about to connect to.
 func (n *Node) hasUnmetNode() bool {
 	isMet := map[string]bool{}
 	for _, node := range n.record.Nodes {
@@ -195,7 +195,7 @@ func (d departure) awaitsDemotion(status replication.Status) bool {
 	}
 }
 
-// assessRestart presumes that a silent member returns with its copy, as this node will. Only a running node is known to lack one.
+// assessRestart presumes that an unresponsive member returns with its copy, as this node will. Only a running node is known to lack one.
 func (d departure) assessRestart(status replication.Status) replicaNeed {
 	copyCount, isCatchingUp := 0, false
 	for _, m := range status.Members {
@@ -244,7 +244,7 @@ func (n *Node) waitForReplicas(ctx context.Context, mayRunInstances bool) (isNee
 // mustKeepRunning reports whether a node that waits for copies should run instance meanwhile, because no voter that stays can.
 func (n *Node) mustKeepRunning(instance string) bool {
 	isStayingVoter := func(m replication.MemberStatus) bool {
-		other := n.members.findHeard(m.Node)
+		other := n.members.findReporting(m.Node)
 		return m.IsVoter && other != nil && !other.report.IsLeaving && n.members.isConnected(m.Node)
 	}
 	return n.isAwaitingCopies && n.stopCause == nil && (n.isPinned() || !slices.ContainsFunc(n.statuses[instance].Members, isStayingVoter))

@@ -16,7 +16,7 @@ const (
 	// been listed, DNS may have cached its earlier address, so it waits for joinTimeout.
 	unlistedTimeout = 3 * time.Second
 	joinTimeout     = time.Minute
-	// deadTimeout is the silence after which a node is suspected that the directory or DNS still lists. That is
+	// deadTimeout is the time without a response after which a node is suspected that the directory or DNS still lists. That is
 	// absenceTimeout if DNS omits the node, and responseTimeout if the directory does.
 	deadTimeout = 5 * time.Minute
 	// refutationTimeout is how long a suspicion has to reach its node, by any path, before that is declared dead.
@@ -34,11 +34,11 @@ type entryState struct {
 	// clone would answer each write with one of its own.
 	written       membership.Node
 	nextWriteTime time.Duration
-	watches       map[string]*silenceWatch
+	watches       map[string]*suspicionWatch
 }
 
-// silenceWatch times the silence of another node.
-type silenceWatch struct {
+// suspicionWatch times the unresponsiveness of another node.
+type suspicionWatch struct {
 	version uint64
 	// aliveTime is the latest evidence that the node runs, and versionTime is when version arrived.
 	aliveTime, versionTime time.Duration
@@ -156,11 +156,11 @@ func (n *Node) chooseOwnState(own membership.Node) membership.State {
 	return own.State
 }
 
-// detectDeadNodes runs on each tick. It suspects a node that has been silent for its timeout, and declares it dead unless it
+// detectDeadNodes runs on each tick. It suspects a node that has been unresponsive for its timeout, and declares it dead unless it
 // answers with a new entry. So a node that any other one reaches stays in the record, and a broken link moves nothing.
 func (n *Node) detectDeadNodes() {
 	if n.entries.watches == nil {
-		n.entries.watches = map[string]*silenceWatch{}
+		n.entries.watches = map[string]*suspicionWatch{}
 	}
 	watches, now, isCounted := n.entries.watches, n.getTime(), n.getService().Instances > 0
 	listedTimeout := n.getListedNodeTimeout()
@@ -172,7 +172,7 @@ func (n *Node) detectDeadNodes() {
 		}
 		watch := watches[node.Name]
 		if watch == nil {
-			watch = &silenceWatch{version: node.Version, aliveTime: now, versionTime: now}
+			watch = &suspicionWatch{version: node.Version, aliveTime: now, versionTime: now}
 			watches[node.Name] = watch
 		}
 		if watch.version != node.Version {
@@ -181,9 +181,9 @@ func (n *Node) detectDeadNodes() {
 			}
 		}
 		if m := n.members.byName[node.Name]; m != nil {
-			watch.aliveTime = max(watch.aliveTime, m.lastHeard)
+			watch.aliveTime = max(watch.aliveTime, m.lastReceivedAt)
 		}
-		timeout := n.getSilenceTimeout(node, listedTimeout)
+		timeout := n.getSuspicionTimeout(node, listedTimeout)
 		switch {
 		case timeout == 0 || now-watch.aliveTime < timeout:
 		case !node.IsSuspect:
@@ -194,14 +194,14 @@ func (n *Node) detectDeadNodes() {
 			n.setRecord(n.record.WithNode(membership.Node{Name: node.Name, State: membership.Dead, IsPinned: node.IsPinned}))
 		}
 	}
-	maps.DeleteFunc(watches, func(name string, _ *silenceWatch) bool {
+	maps.DeleteFunc(watches, func(name string, _ *suspicionWatch) bool {
 		_, isKnown := n.record.FindNode(name)
 		return !isKnown
 	})
 }
 
-// getSilenceTimeout returns the silence after which node is suspected, or 0 if it is not.
-func (n *Node) getSilenceTimeout(node membership.Node, listedTimeout time.Duration) time.Duration {
+// getSuspicionTimeout returns the time without a response after which node is suspected, or 0 if it is not.
+func (n *Node) getSuspicionTimeout(node membership.Node, listedTimeout time.Duration) time.Duration {
 	hasDNS := n.getService().DNS != ""
 	switch {
 	case n.isListed(node) || hasDNS && (node.IsRestarting || n.members.lookupErr != nil):
@@ -220,11 +220,11 @@ func (n *Node) getListedNodeTimeout() time.Duration {
 	}
 	active := n.record.ListNodes(membership.Active)
 	activeCount := len(active)
-	respondingCount := len(slices.DeleteFunc(active, func(node membership.Node) bool { return !n.members.isHeard(node.Name) }))
+	respondingCount := len(slices.DeleteFunc(active, func(node membership.Node) bool { return !n.members.isReporting(node.Name) }))
 	switch {
 	case 2*respondingCount <= activeCount:
 		return 0
-	case n.isEvacuating() && respondingCount >= n.getReplicaCount(): // Its replicas cannot wait for the silent node.
+	case n.isEvacuating() && respondingCount >= n.getReplicaCount(): // Its replicas cannot wait for the unresponsive node.
 		return n.scaleTimeout(absenceTimeout)
 	}
 	return deadTimeout

@@ -94,7 +94,7 @@ func (n *Node) followInitRequest() {
 	n.mux.SetReplacedID(state.request.DiscardedID)
 	for _, conn := range n.members.conns {
 		r := &conn.report
-		isCurrent := r.Init != nil && r.Layout == n.layout && r.ProcessID != n.processID && n.getTime()-conn.lastHeard <= responseTimeout
+		isCurrent := r.Init != nil && r.Layout == n.layout && r.ProcessID != n.processID && n.getTime()-conn.lastReceivedAt <= responseTimeout
 		if isCurrent && (conn.IsOutbound() || conn.node != "") && (state.initializer == "" || r.Node < state.initializer) {
 			state.initializer, state.request = r.Node, *r.Init
 		}
@@ -223,7 +223,7 @@ func (n *Node) adoptLock() {
 // mayDrawID reports whether all nodes follow this node's request, and none has an id.
 func (n *Node) mayDrawID() bool {
 	self := n.options.Self.Name
-	if n.record.Deployment != 0 || n.init.initializer != self || n.init.isDiscarding || !n.members.hasHeardAllNodes() ||
+	if n.record.Deployment != 0 || n.init.initializer != self || n.init.isDiscarding || !n.members.hasReportsOfAllNodes() ||
 		n.getBindingLock() != nil && !n.options.IsDevelopment {
 		return false
 	}
@@ -301,7 +301,7 @@ func (n *Node) awaitsFirstLock() bool {
 		r := &conn.report
 		return r.Node != "" && (r.LockID != 0 || !r.UsesLocks || r.Formation != membership.Unformed && n.init.initializer == "")
 	}
-	return (n.members.hasHeardAllNodes() || n.getTime()-n.startTime >= responseTimeout) && !slices.ContainsFunc(n.members.conns, knowsService)
+	return (n.members.hasReportsOfAllNodes() || n.getTime()-n.startTime >= responseTimeout) && !slices.ContainsFunc(n.members.conns, knowsService)
 }
 
 func (n *Node) raiseFormation(formation membership.Formation) {

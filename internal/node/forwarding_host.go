@@ -56,7 +56,7 @@ func (h forwardingHost) ParksWaits(node string) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	m := h.members.byName[node]
-	return m != nil && m.report.DatabaseFormat > record.DecisionFormat
+	return m != nil && m.report.DatabaseFormat > record.Format7
 }
 
 func (h forwardingHost) CanLeaveFullDisk(instance string) bool {

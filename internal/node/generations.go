@@ -121,7 +121,7 @@ func (n *Node) CreateSuccessor(ctx context.Context, instance string, retired []b
 	return lock, nil
 }
 
-// recordRetirement returns false and no error while a silent node may have a replica of instance.
+// recordRetirement returns false and no error while an unresponsive node may have a replica of instance.
 func (n *Node) recordRetirement(instance string, retired []base.Incarnation) (isRecorded bool, _ error) {
 	lock := n.getLock()
 	switch {
@@ -133,7 +133,7 @@ func (n *Node) recordRetirement(instance string, retired []base.Incarnation) (is
 		return true, nil
 	case n.statuses[instance].HasData || n.isHeldElsewhere(instance):
 		return false, base.Errorf(base.CodeInvalidArgument, `a node has a replica of instance %s, so that is not lost; see "callkernel replicas"`, instance)
-	case !n.hasFormat(record.Format8) || !n.members.hasHeardAllNodes() || n.checkDiskID() != nil:
+	case !n.hasFormat(record.Format8) || !n.members.hasReportsOfAllNodes() || n.checkDiskID() != nil:
 		return false, nil
 	}
 	generation := max(lock.Generations[instance], n.record.Generations[instance])

@@ -67,9 +67,9 @@ func (n *Node) InitService(ctx context.Context, options InitOptions) (lock *dire
 	case call.conflict != nil:
 		return nil, call.conflict
 	}
-	var silent []string
-	if n.update(func() { silent = n.members.listSilentTargets() }); len(silent) > 0 {
-		return nil, fmt.Errorf("%w; these nodes have not answered with the same id and settings: %s", err, formatNames(silent))
+	var unresponsive []string
+	if n.update(func() { unresponsive = n.members.listUnresponsiveTargets() }); len(unresponsive) > 0 {
+		return nil, fmt.Errorf("%w; these nodes have not answered with the same id and settings: %s", err, formatNames(unresponsive))
 	}
 	return nil, fmt.Errorf("%w%s", err, n.describeProblem())
 }
@@ -140,7 +140,7 @@ func (n *Node) fenceUnreplacedService(lock *directory.Lock, replacedID directory
 	switch {
 	case replacedID == 0 || slices.Contains(lock.Replaces, replacedID) || n.record.IsRestored:
 		return lock
-	case !n.members.hasHeardAllNodes() || n.record.Deployment != 0 && !n.isUnanimous():
+	case !n.members.hasReportsOfAllNodes() || n.record.Deployment != 0 && !n.isUnanimous():
 		return nil
 	}
 	fenced := *lock
@@ -192,8 +192,8 @@ func (n *Node) findExistingLock(options InitOptions) (lock *directory.Lock, repl
 
 // chooseDiscardedID returns the replaced id, or that of a formation which cannot finish because a founder has left the directory or DNS.
 func (n *Node) chooseDiscardedID(call *initCall, lock *directory.Lock) directory.ServiceID {
-	isMissing := func(node membership.Node) bool { return !n.members.isHeard(node.Name) && !n.isListed(node) }
-	if lock != nil || n.record.Formation != membership.Forming || n.record.IsRestored || !n.members.hasHeardAllNodes() ||
+	isMissing := func(node membership.Node) bool { return !n.members.isReporting(node.Name) && !n.isListed(node) }
+	if lock != nil || n.record.Formation != membership.Forming || n.record.IsRestored || !n.members.hasReportsOfAllNodes() ||
 		!slices.ContainsFunc(n.record.Nodes, isMissing) {
 		call.foundersPresentTime = n.getTime()
 	}
@@ -263,7 +263,7 @@ func (n *Node) checkInstancesAreNew(names []string, lock *directory.Lock, replac
 		return m.report.LockNameCount > lock.CountNames() && !slices.Contains(replacedIDs, m.report.LockID)
 	})
 	switch {
-	case !n.members.hasHeardAllNodes():
+	case !n.members.hasReportsOfAllNodes():
 		return false, nil
 	case lock == nil && laterIndex < 0: // The service is being created.
 		return true, nil
@@ -285,6 +285,6 @@ func (n *Node) isUncreated(instance string, lock *directory.Lock) bool {
 	if lock != nil && (lock.HasInstance(instance) || lock.IsRemoved(instance)) || n.record.HasInstance(instance) {
 		return false
 	}
-	m := n.members.findHeard(instance)
+	m := n.members.findReporting(instance)
 	return m == nil || m.report.RecordDigest != 0 // A single copy of b445def9 has no record.
 }

@@ -12,13 +12,13 @@ import (
 // one of these makes the connection doubted:
 //
 //   - It is the connection's turn. A node doubts one in each reportInterval, and less often the more nodes share a group with it,
-//     since those notice a silence first.
+//     since those notice an unresponsive period first.
 //   - The peer shares a group with this node, and its replication frames have stopped.
 //   - The peer holds no replica, so that no node expects its frames, and it follows this node in the cyclic order of names.
-//   - A node of the service, or this one, reports the peer as unheard.
-//   - This node has just found a peer unheard, and so may be on one side of a partition.
+//   - A node of the service, or this one, reports the peer as not answering.
+//   - This node has just found that a peer does not answer, and so may be on one side of a partition.
 //
-// A doubted connection is probed once in each reportInterval, and the peer answers with its report. Its lastHeard advances only
+// A doubted connection is probed once in each reportInterval, and the peer answers with its report. Its lastReceivedAt advances only
 // with frames, as does that of a peer which answers no probes and repeats its report instead.
 
 // changeRepeatTime is how long a changed report is repeated to every connection, because a frame may be lost.
@@ -39,8 +39,8 @@ var probeFrame = []byte(`{"probe":true}`)
 type livenessReport struct {
 	// AnswersProbes also says that the sender needs no repetitions of an unchanged report.
 	AnswersProbes bool `json:"answers_probes,omitempty"`
-	// Unheard lists, sorted, the nodes that have a connection to the sender, but do not answer its probes.
-	Unheard []string `json:"unheard,omitempty"`
+	// NotAnswering lists, sorted, the nodes that have a connection to the sender, but do not answer its probes.
+	NotAnswering []string `json:"unheard,omitempty"`
 }
 
 // doubt says why the peer of a connection is not presumed alive. Its next frame clears it.
@@ -48,7 +48,7 @@ type doubt int
 
 const (
 	noDoubt doubt = iota
-	// reportedDoubt follows from an Unheard list. It adds the peer to no further list, since each change of a report reaches all nodes.
+	// reportedDoubt follows from a NotAnswering list. It adds the peer to no further list, since each change of a report reaches all nodes.
 	reportedDoubt
 	ownDoubt
 )
@@ -61,7 +61,7 @@ type connLiveness struct {
 
 // livenessState is the state of the probes of all connections.
 type livenessState struct {
-	unheard []string
+	notAnswering []string
 	// turnCount rotates the connection that is doubted at nextTurnTime.
 	turnCount    int
 	nextTurnTime time.Duration
@@ -70,39 +70,39 @@ type livenessState struct {
 // getRepeatTime returns when something that is done now is due again. The tick that repeats it can be early.
 func getRepeatTime(now time.Duration) time.Duration { return now + reportInterval - tickInterval/2 }
 
-// checkLiveness runs on each tick, before anything reads lastHeard.
+// checkLiveness runs on each tick, before anything reads lastReceivedAt.
 func (t *memberTable) checkLiveness() {
 	n, now := t.node, t.node.getTime()
-	var silences map[string]time.Duration
+	var unresponsiveDurations map[string]time.Duration
 	if n.replicas != nil {
-		silences = n.replicas.GetPeerSilences()
+		unresponsiveDurations = n.replicas.GetUnresponsiveDurations()
 	}
 	if now >= t.nextTurnTime && len(t.conns) > 0 {
-		t.turnCount, t.nextTurnTime = t.turnCount+1, getRepeatTime(now)+time.Duration(len(silences))*reportInterval
+		t.turnCount, t.nextTurnTime = t.turnCount+1, getRepeatTime(now)+time.Duration(len(unresponsiveDurations))*reportInterval
 		t.conns[(uint64(t.turnCount)+n.processID>>1)%uint64(len(t.conns))].doubt = ownDoubt
 	}
 	// The first start and a shutdown decide from who responds now.
-	doubtsAll := t.updateUnheard() || !n.isFormed() || n.isLeaving
-	reported := slices.Clone(t.unheard)
+	doubtsAll := t.updateNotAnswering() || !n.isFormed() || n.isLeaving
+	reported := slices.Clone(t.notAnswering)
 	for _, m := range t.byName {
-		if now-m.lastHeard <= responseTimeout {
-			reported = append(reported, m.report.Unheard...)
+		if now-m.lastReceivedAt <= responseTimeout {
+			reported = append(reported, m.report.NotAnswering...)
 		}
 	}
 	if conn := t.findSuccessorConn(); conn != nil && len(conn.report.Held) == 0 && now >= conn.nextProbeTime {
 		conn.doubt = ownDoubt
 	}
 	for _, conn := range t.conns {
-		switch sender, silence := t.findSender(conn), silences[conn.node]; {
+		switch sender, unresponsiveDuration := t.findSender(conn), unresponsiveDurations[conn.node]; {
 		case !conn.report.AnswersProbes:
 			continue
-		case doubtsAll || silence > reportInterval:
+		case doubtsAll || unresponsiveDuration > reportInterval:
 			conn.doubt = ownDoubt
 		case slices.Contains(reported, conn.node):
 			conn.doubt = max(conn.doubt, reportedDoubt)
 		case conn.doubt == noDoubt:
-			if conn.lastHeard = max(conn.lastHeard, now-silence); sender != nil {
-				sender.lastHeard = max(sender.lastHeard, conn.lastHeard)
+			if conn.lastReceivedAt = max(conn.lastReceivedAt, now-unresponsiveDuration); sender != nil {
+				sender.lastReceivedAt = max(sender.lastReceivedAt, conn.lastReceivedAt)
 			}
 		}
 		if conn.doubt != noDoubt && now >= conn.nextProbeTime {
@@ -129,17 +129,17 @@ func (t *memberTable) findSuccessorConn() *reportConn {
 	return cmp.Or(next, first)
 }
 
-// updateUnheard reports whether the list has gained a node.
-func (t *memberTable) updateUnheard() (hasGrown bool) {
-	var unheard []string
+// updateNotAnswering reports whether the list has gained a node.
+func (t *memberTable) updateNotAnswering() (hasGrown bool) {
+	var notAnswering []string
 	for _, conn := range t.conns {
-		isOverdue := t.node.getTime()-conn.lastHeard > t.node.scaleTimeout(suspicionTimeout)
+		isOverdue := t.node.getTime()-conn.lastReceivedAt > t.node.scaleTimeout(suspicionTimeout)
 		if conn.doubt == ownDoubt && conn.report.AnswersProbes && conn.node != "" && isOverdue {
-			unheard, hasGrown = append(unheard, conn.node), hasGrown || !slices.Contains(t.unheard, conn.node)
+			notAnswering, hasGrown = append(notAnswering, conn.node), hasGrown || !slices.Contains(t.notAnswering, conn.node)
 		}
 	}
-	slices.Sort(unheard)
-	t.unheard = slices.Compact(unheard)
+	slices.Sort(notAnswering)
+	t.notAnswering = slices.Compact(notAnswering)
 	return hasGrown
 }
 

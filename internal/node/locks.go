@@ -132,7 +132,7 @@ func newIDMismatchError(service string, diskID, lockID directory.ServiceID) erro
 		"or a disk of that lock or an empty one", diskID, service, lockID)
 }
 
-// loadLocks precedes the first greeting. Without a usable file, the node accepts the locks of its directory.
+// loadLocks precedes the first handshake reply. Without a usable file, the node accepts the locks of its directory.
 func (n *Node) loadLocks() error {
 	stored, err := membership.LoadLocks(n.options.Environment.FileSystem, n.getReplicaDirectory())
 	switch {

@@ -16,9 +16,9 @@ import (
 const (
 	// reportInterval is how often a report is repeated, and a doubted connection is probed.
 	reportInterval = time.Second
-	// responseTimeout is the silence after which a node is not counted on to take an instance.
+	// responseTimeout is the time without a response after which a node is not counted on to take an instance.
 	responseTimeout = 3 * time.Second
-	// absenceTimeout is the silence after which a connection is closed, and a node that DNS omits is suspected.
+	// absenceTimeout is the time without a response after which a connection is closed, and a node that DNS omits is suspected.
 	absenceTimeout = 10 * time.Second
 	// settleTime is how long a node must have been up to get instances from nodes that can keep them.
 	settleTime     = 2 * time.Second
@@ -29,9 +29,9 @@ const (
 type member struct {
 	report  report
 	encoded []byte
-	// lastHeard also advances while the node is presumed alive (liveness.go).
-	firstHeard, lastHeard time.Duration
-	// outageEnd is the time until which its silence belongs to an outage of several nodes (crashed_nodes.go).
+	// lastReceivedAt also advances while the node is presumed alive (liveness.go).
+	firstReceivedAt, lastReceivedAt time.Duration
+	// outageEnd is the time until which its unresponsiveness belongs to an outage of several nodes (crashed_nodes.go).
 	outageEnd time.Duration
 	// isMerged says that this node's record includes one of that process.
 	isMerged bool
@@ -80,11 +80,11 @@ func newMemberTable(n *Node) memberTable {
 	}
 }
 
-// listMembers returns the other nodes with the same layout that have been heard within timeout, sorted by name.
+// listMembers returns the other nodes with the same layout that have reported within timeout, sorted by name.
 func (t *memberTable) listMembers(timeout time.Duration) (members []*member) {
 	n, now := t.node, t.node.getTime()
 	for _, m := range t.byName {
-		if m.report.Layout == n.layout && !m.report.IsObserver && now-m.lastHeard <= timeout {
+		if m.report.Layout == n.layout && !m.report.IsObserver && now-m.lastReceivedAt <= timeout {
 			members = append(members, m)
 		}
 	}
@@ -103,35 +103,35 @@ func (t *memberTable) listAvailable() []*member {
 	})
 }
 
-// findHeard returns the member called name if it has just been heard, or nil.
-func (t *memberTable) findHeard(name string) *member {
-	if m := t.byName[name]; m != nil && m.report.Layout == t.node.layout && t.node.getTime()-m.lastHeard <= responseTimeout {
+// findReporting returns the member called name if it has just reported, or nil.
+func (t *memberTable) findReporting(name string) *member {
+	if m := t.byName[name]; m != nil && m.report.Layout == t.node.layout && t.node.getTime()-m.lastReceivedAt <= responseTimeout {
 		return m
 	}
 	return nil
 }
 
-func (t *memberTable) isHeard(name string) bool {
-	return name == t.node.options.Self.Name || t.findHeard(name) != nil
+func (t *memberTable) isReporting(name string) bool {
+	return name == t.node.options.Self.Name || t.findReporting(name) != nil
 }
 
-// listSilentTargets returns the names and addresses of the directory or DNS at which no member with this node's layout has just reported.
-func (t *memberTable) listSilentTargets() []string {
-	isHeard := map[string]bool{}
+// listUnresponsiveTargets returns the names and addresses of the directory or DNS at which no member with this node's layout has just reported.
+func (t *memberTable) listUnresponsiveTargets() []string {
+	isReporting := map[string]bool{}
 	for _, conn := range t.conns {
-		if conn.node != "" && conn.report.Layout == t.node.layout && t.node.getTime()-conn.lastHeard <= responseTimeout {
-			isHeard[conn.Peer()] = true
+		if conn.node != "" && conn.report.Layout == t.node.layout && t.node.getTime()-conn.lastReceivedAt <= responseTimeout {
+			isReporting[conn.Peer()] = true
 		}
 	}
-	return slices.DeleteFunc(t.listTargets(), func(target string) bool { return isHeard[target] })
+	return slices.DeleteFunc(t.listTargets(), func(target string) bool { return isReporting[target] })
 }
 
-func (t *memberTable) hasHeardAllNodes() bool {
+func (t *memberTable) hasReportsOfAllNodes() bool {
 	service := t.node.getService()
 	if len(t.conns) < len(t.node.options.GetDirectory().ListNodes(service.Name))-1 { // This spares a pass over a large service.
 		return false
 	}
-	return (service.DNS == "" || len(t.addresses) > 0) && len(t.listSilentTargets()) == 0
+	return (service.DNS == "" || len(t.addresses) > 0) && len(t.listUnresponsiveTargets()) == 0
 }
 
 // listAddresses returns the sorted addresses at which a process of node answers.
@@ -166,9 +166,9 @@ func (t *memberTable) isPinned(node string) bool {
 	return entry.IsPinned
 }
 
-// isResponding reports whether m, which may be nil, runs and is heard.
+// isResponding reports whether m, which may be nil, runs and reports.
 func (t *memberTable) isResponding(m *member) bool {
-	return m != nil && t.node.getTime()-m.lastHeard <= responseTimeout && t.isConnected(m.report.Node)
+	return m != nil && t.node.getTime()-m.lastReceivedAt <= responseTimeout && t.isConnected(m.report.Node)
 }
 
 func (t *memberTable) listResponding() []*member {

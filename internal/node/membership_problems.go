@@ -24,7 +24,7 @@ func (n *Node) explainMembership() string {
 func (n *Node) explainFormation() string {
 	service, lock, isRequested := n.getService(), n.getBindingLock(), n.init.initializer != ""
 	isForeign := func(conn *reportConn) bool { return conn.report.Formation != membership.Unformed && conn.IsOutbound() }
-	switch silent, nodeCount := n.members.listSilentTargets(), len(n.members.listMembers(responseTimeout))+1; {
+	switch unresponsive, nodeCount := n.members.listUnresponsiveTargets(), len(n.members.listMembers(responseTimeout))+1; {
 	case n.isFormed():
 		return ""
 	case n.members.lookupErr != nil:
@@ -44,8 +44,8 @@ func (n *Node) explainFormation() string {
 	case !isRequested:
 		return fmt.Sprintf(`No node that responds knows service %s. If it is new, run "callkernel init %[1]s". Otherwise start its nodes `+
 			"with their disks and its lock.", service.Name)
-	case len(silent) > 0:
-		return fmt.Sprintf("The instances are created once these nodes answer with the same settings: %s.", formatNames(silent))
+	case len(unresponsive) > 0:
+		return fmt.Sprintf("The instances are created once these nodes answer with the same settings: %s.", formatNames(unresponsive))
 	case nodeCount < service.Replicas:
 		return fmt.Sprintf("The service needs %d nodes to start, but has %d.", service.Replicas, nodeCount)
 	}
@@ -64,16 +64,16 @@ func (n *Node) explainRefusedID() string {
 }
 
 func (n *Node) explainFounders() string {
-	var silent []string
+	var unresponsive []string
 	for _, node := range n.record.Nodes {
-		if !n.members.isHeard(node.Name) {
-			silent = append(silent, node.Name)
+		if !n.members.isReporting(node.Name) {
+			unresponsive = append(unresponsive, node.Name)
 		}
 	}
-	if len(silent) == 0 {
+	if len(unresponsive) == 0 {
 		return "The instances are being created."
 	}
-	return fmt.Sprintf("The creation of the instances was interrupted, and continues once these nodes run again: %s.", formatNames(silent))
+	return fmt.Sprintf("The creation of the instances was interrupted, and continues once these nodes run again: %s.", formatNames(unresponsive))
 }
 
 func (n *Node) explainForeignNodes() string {

@@ -13,7 +13,7 @@ import (
 
 // checkRelease refuses the sender of received if its release is older than b445def9. It requires the mutex.
 func (n *Node) checkRelease(received *report) error {
-	if received.DatabaseFormat >= record.DecisionFormat {
+	if received.DatabaseFormat >= record.Format7 {
 		delete(n.members.refusalTimes, received.Node)
 		return nil
 	}

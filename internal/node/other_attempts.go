@@ -40,7 +40,7 @@ func (n *Node) findOtherAttempts(running *instance) string {
 		isRunning := slices.ContainsFunc(m.report.Running, func(run runReport) bool { return run.Instance == running.name })
 		hasExited := m.report.IsLeaving && !n.members.isConnected(name)
 		isUnfinished := slices.Contains(m.report.UnfinishedAttempts, running.name) && !hasExited
-		if (isRunning || isUnfinished) && n.getTime()-m.lastHeard < protocol.MaxAbortDelay {
+		if (isRunning || isUnfinished) && n.getTime()-m.lastReceivedAt < protocol.MaxAbortDelay {
 			return name
 		}
 	}

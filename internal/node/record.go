@@ -296,10 +296,10 @@ func (n *Node) isUnanimous() bool {
 		!n.hasLiveNode(disagrees)
 }
 
-// hasLiveNode reports whether another node of the record is not dead and satisfies matches, which gets nil for a silent one.
+// hasLiveNode reports whether another node of the record is not dead and satisfies matches, which gets nil for an unresponsive one.
 func (n *Node) hasLiveNode(matches func(*member) bool) bool {
 	return slices.ContainsFunc(n.record.Nodes, func(node membership.Node) bool {
-		return node.State != membership.Dead && node.Name != n.options.Self.Name && matches(n.members.findHeard(node.Name))
+		return node.State != membership.Dead && node.Name != n.options.Self.Name && matches(n.members.findReporting(node.Name))
 	})
 }
 
@@ -330,12 +330,12 @@ func (n *Node) getMembershipStats() (stats base.MembershipStats) {
 	if stats.Formed, stats.Replicas = n.isFormed(), n.getReplicaCount(); n.record.Deployment != 0 {
 		stats.Deployment = fmt.Sprintf("%016x", n.record.Deployment)
 	}
-	stats.DatabaseFormat, stats.KeepsOldFormats = max(n.record.DatabaseFormat, record.DecisionFormat), n.options.KeepsOldFormats
+	stats.DatabaseFormat, stats.KeepsOldFormats = max(n.record.DatabaseFormat, record.Format7), n.options.KeepsOldFormats
 	if lock := n.getLock(); lock != nil {
 		stats.Lock = lock.ID.String()
 	}
 	for _, node := range n.record.Nodes {
-		stats.Nodes = append(stats.Nodes, base.MemberNodeStats{Node: node.Name, State: string(node.State), Responding: n.members.isHeard(node.Name)})
+		stats.Nodes = append(stats.Nodes, base.MemberNodeStats{Node: node.Name, State: string(node.State), Responding: n.members.isReporting(node.Name)})
 	}
 	return stats
 }

@@ -87,22 +87,23 @@ func (n *Node) isRecoveringWithoutLog() bool {
 	return n.options.isRecovery && n.replicas == nil && n.getService().Replicas > 1
 }
 
-// checkNoOtherReplica refuses a recovery that would retire a group which no peer has fenced. Silent nodes may have one, so
+// checkNoOtherReplica refuses a recovery that would retire a group which no peer has fenced. Unresponsive nodes may have one, so
 // they need recovery.Force, except for a file that was last used as a single copy, as by an earlier recovery.
 func (n *Node) checkNoOtherReplica(ctx context.Context, name string, recovery base.RecoverOptions) error {
 	kind, _, err := engine.ClassifyFile(n.getDatabasePath(name), name, n.options.Environment)
 	if err != nil {
 		return err
 	}
-	n.waitAtMost(ctx, recovery.Timeout, n.members.hasHeardAllNodes)
+	n.waitAtMost(ctx, recovery.Timeout, n.members.hasReportsOfAllNodes)
 	n.update(func() {
 		isFenced := slices.ContainsFunc(n.members.listResponding(), func(m *member) bool { return slices.Contains(m.report.Fenced, name) })
 		if n.isHeldElsewhere(name) && !isFenced || n.findConfirmedInstances()[name] {
 			err = base.Errorf(base.CodeInvalidArgument, "other nodes have a replica of instance %s, which this recovery would retire. "+
 				`Start the node instead, and follow "callkernel status"`, name)
-		} else if silent := n.members.listSilentTargets(); len(silent) > 0 && !isFenced && !recovery.Force && kind != engine.SingleCopyFile {
+		} else if unresponsive := n.members.listUnresponsiveTargets(); len(unresponsive) > 0 && !isFenced && !recovery.Force &&
+			kind != engine.SingleCopyFile {
 			err = base.Errorf(base.CodeInvalidArgument, "these nodes may have a replica of instance %s, which this recovery would retire, and have "+
-				"not answered: %s. Start them, or recover with force if their replicas are lost", name, formatNames(silent))
+				"not answered: %s. Start them, or recover with force if their replicas are lost", name, formatNames(unresponsive))
 		}
 	})
 	return cmp.Or(ctx.Err(), err)

@@ -22,8 +22,8 @@ type reportConn struct {
 	report  report
 	encoded []byte
 	// node is the sender's name while it is admitted as a member.
-	node                string
-	openTime, lastHeard time.Duration
+	node                     string
+	openTime, lastReceivedAt time.Duration
 	connLiveness
 	load reportedLoad
 	// record has arrived and waits to be merged. isMerged says that an earlier one was.
@@ -57,7 +57,7 @@ func (t *memberTable) maintainConnections() {
 	}
 	isConnected, isRequester := map[string]bool{}, map[string]bool{}
 	for _, conn := range t.conns {
-		if now-conn.lastHeard > n.scaleTimeout(absenceTimeout) {
+		if now-conn.lastReceivedAt > n.scaleTimeout(absenceTimeout) {
 			conn.Close()
 		}
 		isConnected[conn.Peer()] = isConnected[conn.Peer()] || conn.IsOutbound()
@@ -87,12 +87,14 @@ func (t *memberTable) maintainConnections() {
 		}
 	}
 	maps.DeleteFunc(t.nextDialTimes, func(_ string, next time.Duration) bool { return next >= 0 && next <= now })
-	maps.DeleteFunc(t.byName, func(_ string, m *member) bool { return m.report.IsMovable && now-m.lastHeard > confinementTimeout })
+	maps.DeleteFunc(t.byName, func(_ string, m *member) bool {
+		return m.report.IsMovable && now-m.lastReceivedAt > crashIsolationTimeout
+	})
 }
 
 func (t *memberTable) HandleOpen(conn base.Conn) {
 	t.node.update(func() {
-		opened := &reportConn{Conn: conn, openTime: t.node.getTime(), lastHeard: t.node.getTime()}
+		opened := &reportConn{Conn: conn, openTime: t.node.getTime(), lastReceivedAt: t.node.getTime()}
 		t.conns, t.byConn[conn] = append(t.conns, opened), opened
 		if conn.IsOutbound() {
 			t.nextDialTimes[conn.Peer()] = t.node.getTime() + redialInterval
@@ -168,7 +170,7 @@ func (t *memberTable) HandleFrame(conn base.Conn, frame []byte) {
 			return
 		}
 	}
-	source.lastHeard, source.doubt = n.getTime(), noDoubt
+	source.lastReceivedAt, source.doubt = n.getTime(), noDoubt
 	sender := t.admitSender(source)
 	if !n.hasTimeouts() {
 		conn.Send(t.published) // No tick repeats it.
@@ -230,13 +232,13 @@ func (t *memberTable) admitSender(source *reportConn) *member {
 	}
 	sender := t.byName[received.Node]
 	if sender == nil || sender.report.ProcessID != received.ProcessID {
-		sender = &member{firstHeard: n.getTime()}
+		sender = &member{firstReceivedAt: n.getTime()}
 		t.byName[received.Node] = sender
 		if received.Layout != n.layout {
 			n.logger.Error("a node has other settings for the service, and is ignored", "peer", received.Node, "settings", received.Layout)
 		}
 	}
-	sender.report, sender.encoded, sender.lastHeard = *received, source.encoded, max(sender.lastHeard, source.lastHeard)
+	sender.report, sender.encoded, sender.lastReceivedAt = *received, source.encoded, max(sender.lastReceivedAt, source.lastReceivedAt)
 	if base.IsAddress(source.Peer()) {
 		n.mux.SetAddress(received.Node, source.Peer())
 	}

@@ -53,9 +53,9 @@ func (n *Node) restoreGroups() {
 	}
 	n.forgetReplacedFiles()
 	for _, name := range files.listInstances() {
-		isSetAside, _ := files.findFile(name)
-		isInUse := !isSetAside && n.statuses[name].HasData && n.statuses[name].AppliedIndex > 0
-		if isInUse || isSetAside && n.findConfirmedInstances()[name] {
+		isRenamed, _ := files.findFile(name)
+		isInUse := !isRenamed && n.statuses[name].HasData && n.statuses[name].AppliedIndex > 0
+		if isInUse || isRenamed && n.findConfirmedInstances()[name] {
 			files.forgetFile(name)
 			n.formation.backups = slices.DeleteFunc(n.formation.backups, func(other string) bool { return isInUse && other == name })
 		} else if replaced := n.findReplaceableGroup(name); replaced.ID != 0 && n.findRestorer(name) == n.options.Self.Name {
@@ -101,7 +101,7 @@ func (n *Node) hasRestoredFile(name string) bool {
 	return isFound
 }
 
-// forceRestore continues the instance from this node's restored file without waiting for silent members.
+// forceRestore continues the instance from this node's restored file without waiting for unresponsive members.
 func (n *Node) forceRestore(ctx context.Context, name string) error {
 	replaced := n.getReplicas().GetGroupIdentity(name)
 	var refusal error
@@ -139,24 +139,24 @@ func (n *Node) findReplaceableGroup(name string) replication.GroupIdentity {
 			return fenced
 		}
 	}
-	hasHeardAll := len(n.listAwaitedNodes()) == 0
+	hasAllReports := len(n.listAwaitedNodes()) == 0
 	if n.getService().Instances > 0 {
-		hasHeardAll = n.members.hasHeardAllNodes() && n.isUnanimous()
+		hasAllReports = n.members.hasReportsOfAllNodes() && n.isUnanimous()
 	}
 	canCreate := status.IsForming || len(status.Members) == 0 || len(status.Members) == 1 && status.IsVoter && status.Term == 0
-	if status.HasData || n.isHeldElsewhere(name) || !hasHeardAll || len(n.listSilentMembers(&status)) > 0 || canCreate {
+	if status.HasData || n.isHeldElsewhere(name) || !hasAllReports || len(n.listUnresponsiveMembers(&status)) > 0 || canCreate {
 		return replication.GroupIdentity{}
 	}
 	return n.replicas.GetGroupIdentity(name)
 }
 
-func (n *Node) listSilentMembers(status *replication.Status) (silent []string) {
+func (n *Node) listUnresponsiveMembers(status *replication.Status) (unresponsive []string) {
 	for _, m := range status.Members {
 		if m.Node != n.options.Self.Name && !n.members.isResponding(n.members.byName[m.Node]) {
-			silent = append(silent, m.Node)
+			unresponsive = append(unresponsive, m.Node)
 		}
 	}
-	return silent
+	return unresponsive
 }
 
 // leadsFencedNewDatabase reports whether this node has found, in its present term as leader, that a peer has fenced the database
@@ -195,7 +195,7 @@ func (n *Node) isRestorePending(known *instance) bool {
 // explainUnusedFiles names a backup that has made way for the copy of a group, or returns "".
 func (n *Node) explainUnusedFiles() string {
 	for _, name := range n.formation.backups {
-		if isSetAside, isFound := n.formation.files.findFile(name); isSetAside || !isFound {
+		if isRenamed, isFound := n.formation.files.findFile(name); isRenamed || !isFound {
 			return fmt.Sprintf("The backup of instance %s is not in use, because other nodes have a database of it. It is kept as %s. "+
 				"To use it instead, stop all nodes, move every file of the instance away, and restore it again. Otherwise restart this node.",
 				name, n.getDatabasePath(name)+unusedSuffix)

@@ -31,36 +31,36 @@ type restoredFiles struct {
 	isRenaming atomic.Bool
 	// mutex is taken last, and is not held during I/O.
 	mutex sync.Mutex
-	// isSetAside has an entry for each restored file that may still be needed, which is true once it has unusedSuffix.
-	isSetAside map[string]bool
+	// isRenamed has an entry for each restored file that may still be needed, which is true once it has unusedSuffix.
+	isRenamed map[string]bool
 }
 
 func (f *restoredFiles) listInstances() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.Sorted(maps.Keys(f.isSetAside))
+	return slices.Sorted(maps.Keys(f.isRenamed))
 }
 
-func (f *restoredFiles) findFile(instance string) (isSetAside, isFound bool) {
+func (f *restoredFiles) findFile(instance string) (isRenamed, isFound bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isSetAside, isFound = f.isSetAside[instance]
-	return isSetAside, isFound
+	isRenamed, isFound = f.isRenamed[instance]
+	return isRenamed, isFound
 }
 
-func (f *restoredFiles) recordFile(instance string, isSetAside bool) {
+func (f *restoredFiles) recordFile(instance string, isRenamed bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isSetAside == nil {
-		f.isSetAside = map[string]bool{}
+	if f.isRenamed == nil {
+		f.isRenamed = map[string]bool{}
 	}
-	f.isSetAside[instance] = isSetAside
+	f.isRenamed[instance] = isRenamed
 }
 
 func (f *restoredFiles) forgetFile(instance string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	delete(f.isSetAside, instance)
+	delete(f.isRenamed, instance)
 }
 
 // CreateSnapshot implements replication.Storage.
@@ -122,7 +122,7 @@ func (f *restoredFiles) keepEarlierFile(path string) error {
 
 func (f *restoredFiles) setFileAside(instance string) error {
 	defer f.lockRenames()()
-	if isSetAside, isFound := f.findFile(instance); isSetAside || !isFound {
+	if isRenamed, isFound := f.findFile(instance); isRenamed || !isFound {
 		return nil
 	}
 	path := f.node.getDatabasePath(instance)
@@ -140,7 +140,7 @@ func (f *restoredFiles) setFileAside(instance string) error {
 // placeFile undoes setFileAside. It deletes the replica that has taken the file's place.
 func (f *restoredFiles) placeFile(instance string) error {
 	defer f.lockRenames()()
-	if isSetAside, _ := f.findFile(instance); !isSetAside {
+	if isRenamed, _ := f.findFile(instance); !isRenamed {
 		return nil
 	}
 	path := f.node.getDatabasePath(instance)

@@ -67,7 +67,7 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 			return s.IsLeader && len(s.Members) == 1 && s.HasData && !s.IsUsable && !s.HasLocalFault
 		})
 	})
-	// If this node does not return, a silent voter that does is the instance's only way to a majority.
+	// If this node does not return, an unresponsive voter that does is the instance's only way to a majority.
 	var mustReturn bool
 	n.update(func() {
 		mustReturn = !n.isClosing && (!n.isLeavingForGood() || ctx.Err() == nil && n.hasNeededReplica())
@@ -75,7 +75,7 @@ func (n *Node) shutDown(ctx context.Context, isRestarting bool) error {
 	if replicas := n.getReplicas(); replicas != nil && mustReturn {
 		replicas.PrepareShutdown(ctx)
 	}
-	if !wasNeeded { // A node that was silent can have returned without its vote since.
+	if !wasNeeded { // A node that was unresponsive can have returned without its vote since.
 		n.waitForReplicas(ctx, false)
 	}
 	var neededErr error

@@ -21,7 +21,7 @@ func (n *Node) maintainLinks() {
 	n.mux.MaintainLinks(members)
 }
 
-// announceLeader tells the peers of a started engine where it runs. One whose stream to a silent leader is still open would
+// announceLeader tells the peers of a started engine where it runs. One whose stream to an unresponsive leader is still open would
 // otherwise wait for its timeout.
 func announceLeader(ctx context.Context, started *engine.Engine, endpoint *mux.Endpoint) error {
 	return started.Read(ctx, func(machine *protocol.Machine) { endpoint.Announce(machine.ListUninformedPeers()) })

@@ -154,7 +154,7 @@ func (m *Machine) ReleaseAttempt(a *Attempt) {
 	m.stopTimer(&a.timeoutTimer)
 	m.stopTimer(&a.markerTimer)
 	a.run.attempts = slices.DeleteFunc(slices.Clone(a.run.attempts), func(other *Attempt) bool { return other == a })
-	m.touch(a.run)
+	m.markForReconcile(a.run)
 }
 
 // detachAttempt fences the current attempt of r. The run keeps waiting for what that waited for.

@@ -24,7 +24,7 @@ func (m *Machine) dialAwaitedPeers() {
 	for _, p := range m.listPeers() {
 		if p.isAwaited {
 			p.isAwaited = false
-			m.touch(p)
+			m.markForReconcile(p)
 		}
 	}
 }

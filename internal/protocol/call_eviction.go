@@ -39,7 +39,7 @@ type callEviction call
 
 func (e *callEviction) handleTimer(m *Machine, _ *timer) {
 	c := (*call)(e)
-	if m.touch(c); !m.canEvictCall(c) {
+	if m.markForReconcile(c); !m.canEvictCall(c) {
 		return
 	}
 	m.events[eventCallEvicted]++

@@ -45,7 +45,7 @@ func (m *Machine) BeginWait(wait *CallWait) {
 		target.releasesOnlySlot = true
 	}
 	m.scheduleOrderingTrace(wait.Attempt.run.ID, wait.Call.Counter)
-	m.touch(wait.Attempt.run)
+	m.markForReconcile(wait.Attempt.run)
 }
 
 func (w *CallWait) countInAttempt(difference int) {
@@ -72,7 +72,7 @@ func (m *Machine) EndWait(wait *CallWait) {
 		return
 	}
 	a.resumingWait = wait
-	m.touch(a.run)
+	m.markForReconcile(a.run)
 }
 
 func (a *Attempt) resumeWait() {

@@ -71,7 +71,7 @@ func (m *Machine) deliverStatus(r *run) {
 
 func (r *run) handleProbeResult(m *Machine, _ *session, _ sessionstate.ProbeResult) {
 	r.isUnanswered = true
-	m.touch(r)
+	m.markForReconcile(r)
 }
 
 // takeOverDelivery records that the caller stops probing for r, so a status that is lost must be noticed here.
@@ -149,14 +149,14 @@ func (m *Machine) sendStatus(r *run, s *session) {
 
 func (r *run) handleTimer(m *Machine, _ *timer) {
 	r.isOverdue = true
-	m.touch(r)
+	m.markForReconcile(r)
 }
 
 // replyToProbe answers a probe or a duplicate from the run, or with a refusal if there is none.
 func (m *Machine) replyToProbe(s *session, sequence wire.Sequence) (hasRun bool) {
 	if r := m.findRun(s.channel, sequence); r != nil {
 		r.isStatusRequested = true
-		m.touch(r)
+		m.markForReconcile(r)
 		return true
 	}
 	code := base.CodeUnknownCall
@@ -187,5 +187,5 @@ func (m *Machine) receiveAck(s *session, ack *wire.Ack) {
 		s.timeouts.AddRoundTrip(m.now.Monotonic - r.sentAt)
 	}
 	r.ackedCounter, r.sentAt = r.Counter, 0
-	m.touch(r)
+	m.markForReconcile(r)
 }

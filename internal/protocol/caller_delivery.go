@@ -105,7 +105,7 @@ func (c *call) handleProbeResult(m *Machine, s *session, result sessionstate.Pro
 		m.noteMissingCall(s, c)
 	default:
 		c.delivery.isUnanswered = true
-		m.touch(c)
+		m.markForReconcile(c)
 	}
 }
 
@@ -113,7 +113,7 @@ func (m *Machine) noteMissingCall(s *session, c *call) {
 	m.events[eventCallResent]++
 	s.timeouts.NoteLoss(m.now.Monotonic)
 	c.delivery.sentOn, c.delivery.canProveLoss, c.delivery.isMissing = nil, false, true
-	m.touch(c)
+	m.markForReconcile(c)
 }
 
 // indexBinding lists c in the channel that may still decide it, and in no other.

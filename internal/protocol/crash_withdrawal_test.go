@@ -13,10 +13,10 @@ func TestUncleanExitsOfDeposedLeaderExpire(t *testing.T) {
 	n := pair.callee
 	pair.commit(n, func() { // The takeover from a live process clears only Running.
 		meta := n.machine.editMeta()
-		meta.Running, meta.UncleanExits = false, culpritCrashes
+		meta.Running, meta.UncleanExits = false, suspectCrashCount
 	})
 	pair.restart(n)
-	require.Equal(t, culpritCrashes, n.machine.meta.UncleanExits)
+	require.Equal(t, suspectCrashCount, n.machine.meta.UncleanExits)
 	pair.advanceTime(scheduler.StableUptime)
 	require.Zero(t, n.machine.meta.UncleanExits)
 }

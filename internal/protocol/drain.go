@@ -64,7 +64,7 @@ func (m *Machine) StartDrain() error {
 		meta.Draining, meta.DrainStartedAfter = true, m.lastID
 	}
 	for _, p := range m.listPeers() {
-		if m.touch(p); m.awaitsOwnAcks(p) && p.session != nil {
+		if m.markForReconcile(p); m.awaitsOwnAcks(p) && p.session != nil {
 			m.scheduleFlush(p.session)
 		}
 	}

@@ -84,7 +84,7 @@ func (m *Machine) mayMarkCall(c *call, s *session) bool {
 	isSupported := m.limits.EarlyResultDelay > 0 && m.early.hasReplicas && s.hello.HasReplicas && s.hasVersion6()
 	hasFollowUp := c.RequiresResultHook || c.Options != nil && (c.Options.Parent != 0 || c.Options.IsCompensation)
 	isRunning := m.started.Get() && !m.stopping // Before Start, a hook may yet be registered.
-	return isSupported && !hasFollowUp && isRunning && !s.timeouts.IsSilent() && !c.Inherited && !m.early.table.isInherited(c.ID)
+	return isSupported && !hasFollowUp && isRunning && !s.timeouts.HasOverdueAnswer() && !c.Inherited && !m.early.table.isInherited(c.ID)
 }
 
 // getCallerEpoch returns the CallerEpoch of an answer on s.
@@ -119,13 +119,13 @@ func (m *Machine) probeInheritedMark(c *call, s *session) {
 	}
 }
 
-// handleTimer counts as a timeout of the session, so that a connection to a silent leader is replaced.
+// handleTimer counts as a timeout of the session, so that a connection to an unresponsive leader is replaced.
 func (mark *inheritedMark) handleTimer(m *Machine, _ *timer) {
 	if mark.probedOn != nil {
 		m.noteTimeout(mark.probedOn)
 	}
 	mark.probedOn = nil
-	m.touch(mark.call)
+	m.markForReconcile(mark.call)
 }
 
 // HasUnappliedOutcomes reports whether ApplyDeferredOutcomes has work.
@@ -152,7 +152,7 @@ func (m *Machine) applyOutcome(outcome *deferredOutcome) {
 	if c != nil && c.delivery.sentAt != 0 { // The deferral is no part of the round trip, or of the call's duration.
 		c.delivery.sentAt += deferral
 	}
-	if wasSilent := s.timeouts.NoteFrame(); wasSilent {
+	if wasOverdue := s.timeouts.NoteFrame(); wasOverdue {
 		m.requestBinding()
 	}
 	m.recordPosition(s.channel, outcome.position)

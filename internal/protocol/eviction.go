@@ -113,7 +113,7 @@ func (e *runEviction) handleTimer(m *Machine, _ *timer) {
 		m.events[eventWaitingAttemptEnded]++
 		m.detachAttempt(r)
 	}
-	if m.touch(r); !m.canEvictRun(r) {
+	if m.markForReconcile(r); !m.canEvictRun(r) {
 		return
 	}
 	m.events[eventRunEvicted]++

@@ -20,7 +20,7 @@ func TestSessionHasVersion6OnlyOnceBothDatabasesHaveFormat8(t *testing.T) {
 	maxFormats := map[*testNode]int{}
 	for _, node := range nodes {
 		m := node.machine
-		m.storage, m.formatVersion, maxFormats[node] = raisableStorage{m.storage}, undo.NewValue(record.DecisionFormat), record.DecisionFormat
+		m.storage, m.formatVersion, maxFormats[node] = raisableStorage{m.storage}, undo.NewValue(record.Format7), record.Format7
 		m.getMaxFormat = func() int { return maxFormats[node] }
 	}
 	advanceNodes := func() {

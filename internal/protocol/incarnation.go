@@ -100,18 +100,18 @@ func (m *Machine) computeFirstRevision() uint64 {
 	return uint64(GetGeneration(m.meta.Incarnation))<<revisionBits + uint64(max(time.Duration(m.now.Wall).Milliseconds(), 0))
 }
 
-// GetFailureRevisionFloor returns the start of the revisions that a database reports for its failed and cancelled calls. A recovery
+// GetFailureRevisionLowerBound returns the start of the revisions that a database reports for its failed and cancelled calls. A recovery
 // does not rewrite those calls, although the lost commits may have raised their revisions with a re-drive.
-func GetFailureRevisionFloor(incarnation base.Incarnation) uint64 {
+func GetFailureRevisionLowerBound(incarnation base.Incarnation) uint64 {
 	return uint64(GetGeneration(incarnation)) << revisionBits
 }
 
-// GetFailureRevisionFloor is the function of that name for this database.
-func (m *Machine) GetFailureRevisionFloor() uint64 {
-	return GetFailureRevisionFloor(m.meta.Incarnation)
+// GetFailureRevisionLowerBound is the function of that name for this database.
+func (m *Machine) GetFailureRevisionLowerBound() uint64 {
+	return GetFailureRevisionLowerBound(m.meta.Incarnation)
 }
 
-// RaiseRevision moves revision into the range that starts at floor, unless it is there already.
-func RaiseRevision(revision, floor uint64) uint64 {
-	return max(revision, floor+revision%(1<<revisionBits))
+// RaiseRevision moves revision into the range that starts at lowerBound, unless it is there already.
+func RaiseRevision(revision, lowerBound uint64) uint64 {
+	return max(revision, lowerBound+revision%(1<<revisionBits))
 }

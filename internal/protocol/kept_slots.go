@@ -52,5 +52,5 @@ func (k *onlySlotKeeper) handleTimer(m *Machine, fired *timer) {
 		return
 	}
 	target.releasesOnlySlot = true
-	m.touch(k.run)
+	m.markForReconcile(k.run)
 }

@@ -110,6 +110,6 @@ func (m *Machine) finishInDoubtCall(s *session, c *call, result *wire.LateResult
 func (m *Machine) receiveLateAck(s *session, ack *wire.LateAck) {
 	if r := m.runs[ack.RunID]; r != nil && r.channel.Retired && r.getDeliveryChannel() == s.channel {
 		r.ackedCounter = r.Counter
-		m.touch(r)
+		m.markForReconcile(r)
 	}
 }

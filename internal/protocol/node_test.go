@@ -54,7 +54,7 @@ func (n *testNode) start() {
 
 func (n *testNode) crash() {
 	for _, s := range n.other.machine.listSessions() {
-		n.other.runCycle(func() { n.other.machine.HandleClose(s.conn, errPeerSilent) })
+		n.other.runCycle(func() { n.other.machine.HandleClose(s.conn, errPeerUnresponsive) })
 	}
 }
 
@@ -129,7 +129,7 @@ func (*testConn) PauseReading()      {}
 func (*testConn) ResumeReading()     {}
 
 func (c *testConn) Close() {
-	c.runAtRemote(func(m *Machine) { m.HandleClose(c.remote, errPeerSilent) })
+	c.runAtRemote(func(m *Machine) { m.HandleClose(c.remote, errPeerUnresponsive) })
 }
 
 func (c *testConn) Send(data []byte) {

@@ -66,7 +66,7 @@ type rateLimitTable struct {
 
 type rateLimit struct {
 	*ratelimit.Limiter
-	touchFlag
+	reconcileFlag
 
 	name    string
 	machine *Machine
@@ -200,8 +200,8 @@ func (l *rateLimit) Send(instance string, message wire.Message) {
 	}
 }
 
-// NoteSilence implements ratelimit.Host.
-func (l *rateLimit) NoteSilence(instance string) {
+// NoteMissingAnswer implements ratelimit.Host.
+func (l *rateLimit) NoteMissingAnswer(instance string) {
 	if s := l.machine.getPeer(instance).session; s != nil {
 		l.machine.noteTimeout(s)
 	}
@@ -213,7 +213,7 @@ func (l *rateLimit) Save(stored *record.RateLimit) {
 	m.storage.SaveRateLimit(stored)
 	m.forceCommit()
 	m.onRollback(func() { l.EndTransaction(false) })
-	m.touch(l)
+	m.markForReconcile(l)
 }
 
 // reconcile follows a transaction that has called Save. After a rollback, nothing is left for it to do.

@@ -9,26 +9,26 @@ import (
 type reconciler interface {
 	// reconcile must be idempotent, and must edit no record.
 	reconcile(m *Machine)
-	swapTouched(touched bool) (previous bool)
+	swapNeedsReconcile(needsReconcile bool) (previous bool)
 }
 
-// touchFlag is embedded by each reconciler.
-type touchFlag struct{ touched bool }
+// reconcileFlag is embedded by each reconciler.
+type reconcileFlag struct{ needsReconcile bool }
 
-func (f *touchFlag) swapTouched(touched bool) (previous bool) {
-	previous, f.touched = f.touched, touched
+func (f *reconcileFlag) swapNeedsReconcile(needsReconcile bool) (previous bool) {
+	previous, f.needsReconcile = f.needsReconcile, needsReconcile
 	return previous
 }
 
 // outputs holds the work of the next Release.
 type outputs struct {
 	// handshakes come first, since the other outputs need their sessions.
-	handshakes    []*session
-	replies       []reply
-	acks          []pendingAck
-	touched       queue[reconciler]
-	drainRequests []*session
-	unflushed     []*session
+	handshakes     []*session
+	replies        []reply
+	acks           []pendingAck
+	needsReconcile queue[reconciler]
+	drainRequests  []*session
+	unflushed      []*session
 	// wasReady and couldExecute are the values of isReady and canExecute at the last Release.
 	wasReady, couldExecute bool
 	frame                  sessionstate.FrameBuffer
@@ -40,9 +40,9 @@ type outputs struct {
 	status wire.Status
 }
 
-func (m *Machine) touch(object reconciler) {
-	if !object.swapTouched(true) {
-		m.outputs.touched.push(object)
+func (m *Machine) markForReconcile(object reconciler) {
+	if !object.swapNeedsReconcile(true) {
+		m.outputs.needsReconcile.push(object)
 	}
 }
 
@@ -65,7 +65,7 @@ func (m *Machine) Release() {
 	if canExecute := m.canExecute(); canExecute != out.couldExecute {
 		out.couldExecute = canExecute
 		for _, t := range m.listTasks() {
-			m.touch(t.getOwner())
+			m.markForReconcile(t.getOwner())
 		}
 	}
 	for _, reply := range out.replies {
@@ -75,9 +75,9 @@ func (m *Machine) Release() {
 		m.queueAck(pending)
 	}
 	out.replies, out.acks = truncate(out.replies), truncate(out.acks)
-	for out.touched.length() > 0 {
-		object := out.touched.pop()
-		object.swapTouched(false)
+	for out.needsReconcile.length() > 0 {
+		object := out.needsReconcile.pop()
+		object.swapNeedsReconcile(false)
 		object.reconcile(m)
 	}
 	for _, s := range out.drainRequests {

@@ -9,7 +9,7 @@ import (
 
 // A record stores which hooks a release had while it was open, so that it waits for them if it finishes under another release.
 
-// requiredCompensateHook is the value of CallRecord.Hook that stood for RequiresCompensateHook before record.DecisionFormat.
+// requiredCompensateHook is the value of CallRecord.Hook that stood for RequiresCompensateHook before record.Format7.
 var requiredCompensateHook = record.Execution{Failures: 2}
 
 // mayHaveOnlyHookMarker reports whether c.Hook.Failures may come from requiredCompensateHook, and from the waits of 0579392 that it has caused.

@@ -21,10 +21,10 @@ func (p *peer) listRetiredIncarnations() (retired []base.Incarnation) {
 	return slices.Compact(retired)
 }
 
-func (m *Machine) touchRuns(p *peer) {
+func (m *Machine) markRunsForReconcile(p *peer) {
 	for _, ch := range p.channels {
 		for _, r := range listByKey(ch.runs) {
-			m.touch(r)
+			m.markForReconcile(r)
 		}
 	}
 }
@@ -36,7 +36,7 @@ func (m *Machine) RetirePeer(name string, incarnations ...base.Incarnation) ([]b
 		return nil, newUnlistedError(name)
 	}
 	p := m.getPeer(name)
-	if name == m.self.Name || p.session != nil && !p.session.timeouts.IsSilent() {
+	if name == m.self.Name || p.session != nil && !p.session.timeouts.HasOverdueAnswer() {
 		return nil, base.Errorf(base.CodeInvalidArgument, "instance %s is running and connected, so it is not lost", name)
 	}
 	m.fencing.NoteRetirement(name)
@@ -88,6 +88,6 @@ func (m *Machine) retireChannel(ch *channel, reason string) (inDoubt []base.Call
 			inDoubt = append(inDoubt, c.ID)
 		}
 	}
-	m.touchRuns(ch.peer)
+	m.markRunsForReconcile(ch.peer)
 	return inDoubt
 }

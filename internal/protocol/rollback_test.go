@@ -36,8 +36,8 @@ func (p *testPair) startCopy() *Machine {
 	p.caller.start()
 	m := p.caller.machine
 	p.caller.runCycle(func() {
-		m.HandleDialError(p.caller.name, errPeerSilent)
-		m.HandleDialError(p.callee.name, errPeerSilent)
+		m.HandleDialError(p.caller.name, errPeerUnresponsive)
+		m.HandleDialError(p.callee.name, errPeerUnresponsive)
 	})
 	return m
 }
@@ -84,19 +84,19 @@ func TestNewDatabaseIsConfirmedOnlyTogetherWithItsPredecessors(t *testing.T) {
 	require.Equal(t, retired, n.storage.meta.Predecessors)
 }
 
-func TestRecoveryWaitsForPeerWhoseObjectionWasRolledBack(t *testing.T) {
+func TestRecoveryWaitsForPeerWhoseFenceReasonWasRolledBack(t *testing.T) {
 	n := newTestPair(ShortHandler).caller
 	m := n.machine
 	m.startRecovery(base.RecoverOptions{Timeout: time.Minute})
 	m.RestartRecoveryTimeout()
 	conn := n.acceptConnection()
-	receiveObjection := func() {
+	receiveFenceReason := func() {
 		n.receiveHello(conn, n.other.machine.position, wire.Hello{Retired: []base.Incarnation{m.meta.Incarnation}})
 	}
 
-	n.runFailingCycle(receiveObjection)
+	n.runFailingCycle(receiveFenceReason)
 	require.ErrorContains(t, m.CheckRecoveryPhase(), "waits for peer callee")
-	n.runCycle(receiveObjection)
+	n.runCycle(receiveFenceReason)
 	require.NoError(t, m.CheckRecoveryPhase())
 	require.Contains(t, m.recovery.FindLossCause(), "has retired")
 }

@@ -25,12 +25,12 @@ type signalDelivery struct {
 
 func (d *signalDelivery) handleTimer(m *Machine, _ *timer) {
 	d.isOverdue = true
-	m.touch(d.call)
+	m.markForReconcile(d.call)
 }
 
 func (d *signalDelivery) handleProbeResult(m *Machine, _ *session, _ sessionstate.ProbeResult) {
 	d.isUnanswered = true
-	m.touch(d.call)
+	m.markForReconcile(d.call)
 }
 
 // findSignalSession returns the session on which signals of c are due, or nil. They follow the call message.
@@ -92,7 +92,7 @@ func (m *Machine) endSignalDelivery(c *call) {
 	m.stopTimer(&d.timer)
 	m.withdrawOverdue(&d.probe)
 	s := d.session
-	s.signals.Remove(c.delivery.sequence, m.getCancelLimit(s), func(admitted wire.Sequence) { m.touch(s.channel.calls[admitted]) })
+	s.signals.Remove(c.delivery.sequence, m.getCancelLimit(s), func(admitted wire.Sequence) { m.markForReconcile(s.channel.calls[admitted]) })
 }
 
 func (m *Machine) receiveSignalAck(s *session, ack *wire.SignalAck) {

@@ -166,7 +166,7 @@ func (m *Machine) dequeueTask(t *task) {
 	}
 	m.scheduler.Remove(&t.entry)
 	if t.run != nil {
-		m.touch(&t.method.admission) // A shorter queue can allow a grant.
+		m.markForReconcile(&t.method.admission) // A shorter queue can allow a grant.
 	}
 }
 
@@ -175,7 +175,7 @@ func (m *Machine) popTask() *task {
 	t, found := m.scheduler.Next()
 	if found {
 		m.dequeueTask(t)
-		m.touch(t.getOwner())
+		m.markForReconcile(t.getOwner())
 	}
 	return t
 }

@@ -22,18 +22,18 @@ func (m *Machine) getResendTimeout(s *session, timeoutCount, payloadBytes int) t
 	return s.timeouts.GetResendTimeout(m.now.Monotonic, timeoutCount, payloadBytes)
 }
 
-// noteTimeout records an overdue answer. If the peer has been silent for too long, it closes s
+// noteTimeout records an overdue answer. If the peer has been unresponsive for too long, it closes s
 // and returns false.
 func (m *Machine) noteTimeout(s *session) (isOpen bool) {
 	if !s.closed && !s.timeouts.NoteTimeout(m.now.Monotonic) {
 		m.events[eventSessionTimedOut]++
-		m.closeSession(s, errPeerSilent)
+		m.closeSession(s, errPeerUnresponsive)
 	}
 	return !s.closed
 }
 
 // isUnresponsive reports whether new calls should stay unbound rather than be bound to s. On a
-// channel without open records the silence can be long past, so the next call tests it.
+// channel without open records the overdue answer can be long past, so the next call tests it.
 func (m *Machine) isUnresponsive(s *session) bool {
 	return s.timeouts.IsUnresponsive(m.now.Monotonic) && s.channel.hasOpenRecords()
 }
@@ -56,7 +56,7 @@ func (m *Machine) reportOverdue(s *session, item *probeItem, owner probeOwner, s
 		m.armTimer(&s.probeTimer, delay, s)
 	}
 	s.prober.Add(item, owner, sequence)
-	m.touch(s)
+	m.markForReconcile(s)
 }
 
 // reconcile sends the probe that is due. A peer of version 2 gets a Report, whose answer also follows all earlier ones.
@@ -77,7 +77,7 @@ func (m *Machine) receiveProbeReply(s *session, reply *wire.BatchProbeReply) {
 	if s.prober.ReceiveReply(reply, func(owner probeOwner, result sessionstate.ProbeResult) { owner.handleProbeResult(m, s, result) }) {
 		m.stopTimer(&s.probeTimer)
 		m.requestBinding()
-		m.touch(s)
+		m.markForReconcile(s)
 	}
 }
 

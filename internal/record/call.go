@@ -63,21 +63,21 @@ type CallOptions struct {
 	// Fingerprint, unless 0, is a hash of the routing key and the request's value. A resubmission is compared with it once the call
 	// is a summary.
 	Fingerprint uint64
-	// FieldHashes lets the application compare a resubmission whose type has lost fields. It needs DecisionFormat.
+	// FieldHashes lets the application compare a resubmission whose type has lost fields. It needs Format7.
 	FieldHashes []byte
 	// IsCompensation marks a call that OnCompensate or OnAbort made, and its descendants. It has no retry limit.
 	IsCompensation bool
 	// Compensates is the call whose OnCompensate or OnAbort hook made this one, or zero.
 	Compensates base.CallID
 	// IsAwaitedByRedrive marks a compensation that OnAbort of a failed run has submitted from another instance. A re-drive of that run
-	// looks it up by its id, also once it is done. It needs DecisionFormat.
+	// looks it up by its id, also once it is done. It needs Format7.
 	IsAwaitedByRedrive bool
 	// FollowsCancel marks a call that OnResult has made for a call with a cancel request other than a deadline's,
 	// or for a marked call that is not done.
-	// It can be a refund, so a cancel by filter skips it. It needs DecisionFormat.
+	// It can be a refund, so a cancel by filter skips it. It needs Format7.
 	FollowsCancel bool
 	// Submitter is the call whose long handler has made this one before it returned, and so may wait for it. It is zero in a child and
-	// in a re-drive, and needs DecisionFormat.
+	// in a re-drive, and needs Format7.
 	Submitter base.CallID
 	// RoutingKey, IdempotencyKey and Labels are in the search index. A re-drive has those of the failed call.
 	RoutingKey, IdempotencyKey string
@@ -101,7 +101,7 @@ type CallRecord struct {
 	FinishedAt base.WallTime
 	// Options is nil if all of them are zero; see GetOptions.
 	Options *CallOptions
-	// OriginShard is the shard whose rows the call's hooks may write. It needs DecisionFormat.
+	// OriginShard is the shard whose rows the call's hooks may write. It needs Format7.
 	OriginShard OptionalShard
 
 	State    base.State
@@ -141,7 +141,7 @@ type CallRecord struct {
 	Response Payload
 	// Error explains a failed, cancelled or in-doubt call, or is the latest error of an open one.
 	Error *base.Error
-	// HasNoEffect is that of the final status. It needs DecisionFormat.
+	// HasNoEffect is that of the final status. It needs Format7.
 	HasNoEffect bool
 
 	// ParentState is the final state of the parent run, StateInDoubt if that of an abandoned one is unknown, or 0. A
@@ -164,7 +164,7 @@ type CallRecord struct {
 	// Risk is what a resolution of the call, while it is in doubt, is known to risk.
 	Risk Risk
 	// RecoveredBinding comes from the late result of an inherited call. It overrides Channel and
-	// Sequence, since the lost commits may have bound the call. From DecisionFormat on, a call that was resolved as done can have one too.
+	// Sequence, since the lost commits may have bound the call. From Format7 on, a call that was resolved as done can have one too.
 	RecoveredBinding Binding
 	// RedrivenAs is the call that repeats this failed one, or zero.
 	RedrivenAs base.CallID

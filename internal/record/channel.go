@@ -29,7 +29,7 @@ type ChannelRecord struct {
 	Drain   wire.DrainState
 	// RemovedOnNode is set only by release b445def9, which let a drained name return.
 	RemovedOnNode string
-	// HasListedRecords says that a finished recovery of this incarnation has read the peer's records of all predecessors. It needs DecisionFormat.
+	// HasListedRecords says that a finished recovery of this incarnation has read the peer's records of all predecessors. It needs Format7.
 	HasListedRecords bool
 	// UpdatedAt is the local commit that last stored the record.
 	UpdatedAt base.RecordID

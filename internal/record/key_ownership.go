@@ -6,7 +6,7 @@ import (
 )
 
 // KeyOwnership locates the idempotency keys of shards that release b445def9 has moved. A key stays in the database of
-// its call. FormerOwners is never changed in place. It needs DecisionFormat.
+// its call. FormerOwners is never changed in place. It needs Format7.
 type KeyOwnership struct {
 	// Released has every shard that the instance has ever given up.
 	Released directory.ShardSet

@@ -8,7 +8,7 @@ type RunRedrive struct {
 	Origin base.CallID
 	// ExternalKey is the result of Run.IdempotencyKey. It is zero until the run has inherited the steps.
 	ExternalKey base.CallID
-	// Redrives is CallOptions.Redrives of the call until then, or zero if it is unknown. It needs DecisionFormat.
+	// Redrives is CallOptions.Redrives of the call until then, or zero if it is unknown. It needs Format7.
 	Redrives base.CallID
 }
 
@@ -21,9 +21,9 @@ type FailedRun struct {
 	Error       *base.Error
 	// IsAbortPending says that the abort hook has yet to commit, and IsAborted that it has.
 	IsAbortPending, IsAborted bool
-	// CancelDisabled says that the run had passed its point of no return. It needs DecisionFormat.
+	// CancelDisabled says that the run had passed its point of no return. It needs Format7.
 	CancelDisabled bool
-	// Incarnation is that of the database in which the run began and failed, or 0 if it is unknown. It needs DecisionFormat.
+	// Incarnation is that of the database in which the run began and failed, or 0 if it is unknown. It needs Format7.
 	Incarnation base.Incarnation
 }
 
@@ -96,7 +96,7 @@ func (c *CallRecord) IsFailure() bool {
 func (c *CallRecord) IsRedrivable() bool { return c.AwaitsRedrive() && !c.MayBeReplaced() }
 
 // MayBeReplaced reports whether the call AwaitsRedrive, can be a refund, and has a result hook. That may have made up for the failure
-// with another call or with a row, and the kernel cannot tell that from a report. A hook is recorded from DecisionFormat on.
+// with another call or with a row, and the kernel cannot tell that from a report. A hook is recorded from Format7 on.
 func (c *CallRecord) MayBeReplaced() bool {
 	return c.Options != nil && (c.Options.IsCompensation || c.Options.FollowsCancel) && (c.RequiresResultHook || c.ResultPending) && c.AwaitsRedrive()
 }
@@ -118,7 +118,7 @@ func GetCompensationKey(id base.CallID) int64 {
 }
 
 // GetCompensationEntry returns the entry of the call in CompensationIndex, or zero. It outlasts the result hook, which can continue
-// the compensation. Before DecisionFormat, the index has no timers and no done calls.
+// the compensation. Before Format7, the index has no timers and no done calls.
 func (c *CallRecord) GetCompensationEntry() Entry {
 	isSettled := (c.State == base.StateDone || c.Method.IsTimer() && c.State.IsFinal() || !c.RedrivenAs.IsZero()) && !c.ResultPending
 	if c.Options == nil || c.Options.Compensates.IsZero() || isSettled {

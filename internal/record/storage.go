@@ -16,8 +16,8 @@ const (
 	EnvelopeFormat = 5
 	// SummaryFormat allows CallOptions.Fingerprint, and stores idempotency keys as hashes.
 	SummaryFormat = 6
-	// DecisionFormat allows the fields that store decisions and obligations, which earlier releases derive from the running process.
-	DecisionFormat = 7
+	// Format7 allows the fields that store decisions and obligations, which earlier releases derive from the running process.
+	Format7 = 7
 	// Format8 is the first format that release b445def9 refuses. A database gets it when the format gate of its service opens.
 	Format8 = 8
 )

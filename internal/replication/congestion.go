@@ -49,8 +49,8 @@ func (c *congestion) recordTick(now, interval time.Duration) (lateness time.Dura
 
 // peerDelays are the measurements of one peer, on Node.clock.
 type peerDelays struct {
-	// longestSilence is a decaying maximum of the time between the peer's frames.
-	longestSilence time.Duration
+	// longestFrameGap is a decaying maximum of the time between the peer's frames.
+	longestFrameGap time.Duration
 	// longestHelloWait is a decaying maximum of the time for which a connection has waited for the peer's hello in vain.
 	longestHelloWait time.Duration
 	// reportedTimeout is the latest timeouts.congestion that the peer has derived from its own delays.
@@ -62,7 +62,7 @@ type peerDelays struct {
 }
 
 func (d *peerDelays) decay(isConnected bool) {
-	d.longestSilence -= d.longestSilence / peerDecayTicks
+	d.longestFrameGap -= d.longestFrameGap / peerDecayTicks
 	if isConnected {
 		d.longestHelloWait -= d.longestHelloWait / peerDecayTicks
 	}

@@ -17,7 +17,7 @@ type election struct {
 	leader *peer
 	// leaderLacksData says that the leader waits for a snapshot itself.
 	leaderLacksData bool
-	// leaderSeenAt and leaderTimedOutAt are on Node.clock. The latter is 0 if no leader has been silent for too long.
+	// leaderSeenAt and leaderTimedOutAt are on Node.clock. The latter is 0 if no leader has been unresponsive for too long.
 	leaderSeenAt, leaderTimedOutAt time.Duration
 
 	// firstCampaignAt is the monotonic time of the first attempt to campaign, or 0. hasKnownLeader includes this replica.
@@ -75,8 +75,8 @@ func (g *group) handleRole(role raft.StateType) {
 
 func (g *group) tickFollower() {
 	n := g.node
-	silence := n.clock - g.leaderSeenAt
-	if g.leader != nil && silence > n.getTimeouts(g.leader).silence {
+	unresponsiveDuration := n.clock - g.leaderSeenAt
+	if g.leader != nil && unresponsiveDuration > n.getTimeouts(g.leader).response {
 		g.leaderTimedOutAt = n.clock
 		g.setLeader(nil)
 	}
@@ -85,7 +85,7 @@ func (g *group) tickFollower() {
 	}
 	g.startElection()
 	// The replies show whether the group has removed this replica, or continues without it.
-	if silence >= n.limits.ElectionTimeout && n.isElectionTimeoutTick() {
+	if unresponsiveDuration >= n.limits.ElectionTimeout && n.isElectionTimeoutTick() {
 		g.queryKnownNodes()
 	}
 }
@@ -134,7 +134,7 @@ func (g *group) drawRetryDelay() time.Duration {
 }
 
 func (g *group) canCampaign() bool {
-	return g.Configuration.hasVoter(g.node.options.Name) && !g.log.getLast().isBefore(g.Floor) && !g.node.isLogStalled()
+	return g.Configuration.hasVoter(g.node.options.Name) && !g.log.getLast().isBefore(g.LowerBound) && !g.node.isLogStalled()
 }
 
 func (g *group) campaign() {
@@ -171,7 +171,7 @@ func (g *group) computeWaitForPreferredNode() time.Duration {
 }
 
 func (g *group) handleVoteRequest(p *peer, m *raftpb.Message) {
-	if (position{m.GetLogTerm(), m.GetIndex()}).isBefore(g.Floor) || m.GetType() == raftpb.MsgPreVote && g.hasLiveLeaderOtherThan(p) {
+	if (position{m.GetLogTerm(), m.GetIndex()}).isBefore(g.LowerBound) || m.GetType() == raftpb.MsgPreVote && g.hasLiveLeaderOtherThan(p) {
 		return
 	}
 	g.step(m)
@@ -185,5 +185,6 @@ func (g *group) hasLiveLeaderOtherThan(candidate *peer) bool {
 		return g.leadership.hasQuorum() && !g.node.isLogStalled()
 	}
 	// The followers' ticks are not aligned, so the first one to time out is up to one interval ahead.
-	return g.leader != nil && g.leader != candidate && g.node.clock-g.leaderSeenAt < g.node.getTimeouts(g.leader).silence-g.node.limits.HeartbeatInterval
+	return g.leader != nil && g.leader != candidate &&
+		g.node.clock-g.leaderSeenAt < g.node.getTimeouts(g.leader).response-g.node.limits.HeartbeatInterval
 }

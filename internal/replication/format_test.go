@@ -50,7 +50,7 @@ func listSampleBatches() [][]byte { return listSampleBatchesOfVersion(logVersion
 
 func listSampleBatchesOfVersion(version uint64) (batches [][]byte) {
 	state := durableState{
-		Term: 3, Vote: getRaftID("b"), Floor: position{2, 7}, Starts: startTable{{"a", start{2, 0x3333}}}, Configuration: sampleConfiguration,
+		Term: 3, Vote: getRaftID("b"), LowerBound: position{2, 7}, Starts: startTable{{"a", start{2, 0x3333}}}, Configuration: sampleConfiguration,
 		HasHistory: true, IsConfirmed: version >= 2, Durable: Version{Index: 5, Checksum: 0x4444},
 	}
 	for _, records := range [][]logRecord{
@@ -90,7 +90,7 @@ func buildLinkedLogFile(fileID, checksum uint64, batches [][]byte) (content []by
 func listSampleMessages() []message {
 	appendMessage := newRaftMessage(raftFields{messageType: raftpb.MsgApp, term: 3, logTerm: 2, index: 5, commit: 5})
 	appendMessage.Entries = listSampleEntries()
-	silences, starts := []silence{{"c", 2e9, true}}, startTable{{"b", start{3, 0x9999}}}
+	periods, starts := []unresponsivePeriod{{"c", 2e9, true}}, startTable{{"b", start{3, 0x9999}}}
 	messages := []message{
 		{Kind: kindHello, Hello: hello{Version: protocolVersion, Service: "payments", ProcessID: 0x7777}},
 		{Kind: kindPing, PingedAt: 7}, {Kind: kindPong, PingedAt: 7},
@@ -98,10 +98,10 @@ func listSampleMessages() []message {
 		{Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgAppResp, term: 3, index: 9, rejectHint: 4, isRejected: true})},
 		{
 			Kind: kindRaft, Raft: newRaftMessage(raftFields{messageType: raftpb.MsgHeartbeat, term: 3}),
-			Heartbeat: heartbeat{IsPeriodic: true, CanRun: true, HasData: true, TrimIndex: 5, Timeout: 1e9, Silences: silences},
+			Heartbeat: heartbeat{IsPeriodic: true, CanRun: true, HasData: true, TrimIndex: 5, Timeout: 1e9, UnresponsivePeriods: periods},
 		},
 		{Kind: kindReport, Report: report{
-			Term: 3, Last: position{3, 9}, HasData: true, StreamID: 1, PieceCount: 2, IsWriting: true, HasProof: true, Silences: silences,
+			Term: 3, Last: position{3, 9}, HasData: true, StreamID: 1, PieceCount: 2, IsWriting: true, HasProof: true, UnresponsivePeriods: periods,
 		}},
 		{Kind: kindSnapshotPiece, Piece: &snapshotPiece{
 			Term: 3, StreamID: 1, Number: 2, Entries: listSampleEntries(), Pages: []byte("pages"), Base: position{3, 9},
@@ -147,19 +147,19 @@ func readFixture(t *testing.T, format string, version uint64, current [][]byte) 
 	return stored
 }
 
-// silentNetwork has no peer.
-type silentNetwork struct{ base.Network }
+// unresponsiveNetwork has no peer.
+type unresponsiveNetwork struct{ base.Network }
 
-func (silentNetwork) Listen(string, base.NetworkHandler) error { return nil }
-func (silentNetwork) Dial(string, string)                      {}
-func (silentNetwork) Close() error                             { return nil }
+func (unresponsiveNetwork) Listen(string, base.NetworkHandler) error { return nil }
+func (unresponsiveNetwork) Dial(string, string)                      {}
+func (unresponsiveNetwork) Close() error                             { return nil }
 
 // openLog opens node a of service payments on a log with content.
 func openLog(t testing.TB, content []byte, edit func(*Options)) (*Node, error) {
 	directory, environment := t.TempDir(), system.GetEnvironment(t.Context())
 	require.NoError(t, os.WriteFile(filepath.Join(directory, logFileNames[0]), content, 0o600))
 	options := Options{
-		Name: "a", Service: "payments", Environment: environment, Logger: slog.New(slog.DiscardHandler), Network: silentNetwork{},
+		Name: "a", Service: "payments", Environment: environment, Logger: slog.New(slog.DiscardHandler), Network: unresponsiveNetwork{},
 		LogDirectory: directory, Notify: func() {}, Limits: base.NewDefaultLimits().Replication,
 		Storage: NewFileStorage(environment, func(string) string { return filepath.Join(directory, "replica.db") }),
 	}

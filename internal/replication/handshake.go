@@ -65,7 +65,7 @@ func (n *Node) decodeHello(frame []byte) (accepted hello, err error) {
 func (n *Node) handleHello(l *link, received hello) {
 	p := l.peer
 	if !l.conn.IsOutbound() && p.outbound != nil && p.outbound.processID != received.ProcessID {
-		if n.clock-p.heardAt <= n.getTimeouts(p).silence {
+		if n.clock-p.lastReceivedAt <= n.getTimeouts(p).response {
 			n.send(p, &message{Kind: kindPing}) // If the peer has restarted, this breaks the old connection.
 			n.closeLink(l)
 			n.probeAddress(p.outbound)
@@ -80,7 +80,7 @@ func (n *Node) handleHello(l *link, received hello) {
 	if !wasConnected {
 		p.peerHealth = peerHealth{acceptsDelays: received.Version >= delaysVersion}
 	}
-	l.processID, p.heardAt, p.hasExited = received.ProcessID, n.clock, false
+	l.processID, p.lastReceivedAt, p.hasExited = received.ProcessID, n.clock, false
 	if l.conn.IsOutbound() {
 		p.outbound = l
 	} else {

@@ -171,7 +171,7 @@ func (n *Node) getNearestRoundTrip() (nearest time.Duration) {
 }
 
 func (n *Node) hasCurrentScore(p *peer) bool {
-	return p != nil && p.hasScore && p.isConnected() && n.clock-p.heardAt <= n.limits.DemotionTimeout/2
+	return p != nil && p.hasScore && p.isConnected() && n.clock-p.lastReceivedAt <= n.limits.DemotionTimeout/2
 }
 
 // computeReferenceScore returns the median, over the active groups, of the score that a majority of the voters reaches without this node.

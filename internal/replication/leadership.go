@@ -40,8 +40,8 @@ type follower struct {
 
 	// report is the latest one, and its Term is 0 if there is none.
 	report report
-	// respondedAt is the start of the term until hasResponded is set. silentSince includes earlier terms.
-	respondedAt, silentSince       time.Duration
+	// respondedAt is the start of the term until hasResponded is set. unresponsiveSince includes earlier terms.
+	respondedAt, unresponsiveSince time.Duration
 	hasResponded                   bool
 	needsSnapshot, wasSentSnapshot bool
 	stream                         *stream
@@ -69,7 +69,7 @@ type follower struct {
 }
 
 func (f *follower) recordResponse(now time.Duration) {
-	f.respondedAt, f.silentSince, f.hasResponded, f.hasExceededCrashTimeout = now, now, true, false
+	f.respondedAt, f.unresponsiveSince, f.hasResponded, f.hasExceededCrashTimeout = now, now, true, false
 }
 
 func (g *group) beginLeadership() {
@@ -110,9 +110,9 @@ func (l *leadership) updateFollowers() {
 	for _, m := range l.Configuration.Members {
 		f := l.findFollower(m.Node)
 		if f == nil && m.Node != l.node.options.Name {
-			f = &follower{peer: l.node.getPeer(m.Node), retainedIndex: l.log.base.Index, respondedAt: l.node.clock, silentSince: l.node.clock}
-			if since, isSilent := l.silentMembers.find(m.Node); isSilent {
-				f.silentSince = since
+			f = &follower{peer: l.node.getPeer(m.Node), retainedIndex: l.log.base.Index, respondedAt: l.node.clock, unresponsiveSince: l.node.clock}
+			if since, isUnresponsive := l.unresponsiveMembers.find(m.Node); isUnresponsive {
+				f.unresponsiveSince = since
 			}
 		}
 		if f != nil {
@@ -131,7 +131,7 @@ func (l *leadership) findFollower(node string) *follower {
 }
 
 func (l *leadership) isResponding(f *follower) bool {
-	return f.peer.isConnected() && l.node.clock-f.respondedAt <= l.node.getTimeouts(f.peer).silence
+	return f.peer.isConnected() && l.node.clock-f.respondedAt <= l.node.getTimeouts(f.peer).response
 }
 
 // isCurrent reports whether f has a working copy that is at most two election timeouts behind.

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A start waits for every other voter, so a silent voter would block its own replacement until it has been demoted. The
+// A start waits for every other voter, so an unresponsive voter would block its own replacement until it has been demoted. The
 // log therefore confirms a learner in place of that voter:
 //
 //  1. The leader records the learner's start, and replies with the end of its log.
@@ -18,8 +18,8 @@ import (
 
 // noteLearnerStart follows the reply to a start of node.
 func (l *leadership) noteLearnerStart(node string) {
-	isSilentVoter := func(f *follower) bool { return l.Configuration.hasVoter(f.peer.name) && !l.isResponding(f) }
-	if f := l.findFollower(node); f != nil && l.node.clock >= f.retryStartCommitAt && slices.ContainsFunc(l.followers, isSilentVoter) {
+	isUnresponsiveVoter := func(f *follower) bool { return l.Configuration.hasVoter(f.peer.name) && !l.isResponding(f) }
+	if f := l.findFollower(node); f != nil && l.node.clock >= f.retryStartCommitAt && slices.ContainsFunc(l.followers, isUnresponsiveVoter) {
 		f.awaitsStartCommit = !l.Configuration.hasVoter(node)
 		l.maintainLeadership()
 	}
@@ -30,7 +30,7 @@ func (l *leadership) takeStartCommit() *raftpb.ConfChangeSingle {
 	for _, f := range l.followers {
 		isAwaited := f.awaitsStartCommit
 		if f.awaitsStartCommit = false; isAwaited && !l.Configuration.hasVoter(f.peer.name) {
-			f.retryStartCommitAt = l.node.clock + l.node.getTimeouts(f.peer).silence
+			f.retryStartCommitAt = l.node.clock + l.node.getTimeouts(f.peer).response
 			return newMemberChange(raftpb.ConfChangeAddLearnerNode, f.peer.name)
 		}
 	}

@@ -36,9 +36,9 @@ func (n networkHandler) HandleDialError(name string, err error) {
 	p := n.findPeer(name)
 	p.isDialing, p.hasDialFailed = false, true
 	// The first dial after a close can still reach the exiting process, and then ends with another error.
-	p.hasExited = errors.Is(err, syscall.ECONNREFUSED) || p.hasExited && n.clock-p.heardAt <= n.getTimeouts(p).silence
+	p.hasExited = errors.Is(err, syscall.ECONNREFUSED) || p.hasExited && n.clock-p.lastReceivedAt <= n.getTimeouts(p).response
 	if !p.hasExited {
-		p.hostSilentAt = n.clock
+		p.hostUnresponsiveAt = n.clock
 	}
 	for _, g := range n.groups {
 		if !n.isClosed {
@@ -88,13 +88,13 @@ func (n *Node) handleMessages(l *link, frame []byte) error {
 	if l.processID == 0 {
 		return n.handleFirstFrame(l, frame)
 	}
-	// A much longer silence was a fault, and says nothing about the next one.
-	if silence := n.clock - p.heardAt; silence > p.longestSilence && !n.hasExtendedTimeout(p) {
-		if t := n.getTimeouts(p); silence <= t.progress {
-			p.longestSilence = min(silence, t.silence)
+	// A much longer unresponsive period was a fault, and says nothing about the next one.
+	if unresponsiveDuration := n.clock - p.lastReceivedAt; unresponsiveDuration > p.longestFrameGap && !n.hasExtendedTimeout(p) {
+		if t := n.getTimeouts(p); unresponsiveDuration <= t.progress {
+			p.longestFrameGap = min(unresponsiveDuration, t.response)
 		}
 	}
-	p.heardAt = n.clock
+	p.lastReceivedAt = n.clock
 	var pingedAt time.Duration
 	isQuiescent := false
 	for n.decoder = binenc.NewFrameDecoder(frame); len(n.decoder.Buffer()) > 0 && n.linksByConn[l.conn] != nil; {

@@ -12,9 +12,9 @@ import (
 // messages. It then ticks once per election timeout, and ends each frame with a kindQuiescent (journal/idle-nodes.md).
 //
 // Invariants:
-//   - Quiescence changes only when a silence is noticed. It does not last while a group or a peer has a known fault.
+//   - Quiescence changes only when an unresponsive period is noticed. It does not last while a group or a peer has a known fault.
 //   - The tick that begins it sends a frame to every peer, and any other message ends it at once.
-//   - The timeout for a peer's silence is extended while either node is quiescent, and for one election timeout afterwards,
+//   - The timeout for a peer's unresponsiveness is extended while either node is quiescent, and for one election timeout afterwards,
 //     in which each of their groups exchanges a heartbeat and a report.
 
 // quiescence is the state of this node or of a peer.
@@ -35,7 +35,7 @@ func (n *Node) setQuiescent(q *quiescence, isQuiescent bool) {
 	}
 }
 
-// hasExtendedTimeout reports whether quiescence explains long silences and round trips of p.
+// hasExtendedTimeout reports whether quiescence explains long unresponsive periods and round trips of p.
 func (n *Node) hasExtendedTimeout(p *peer) bool {
 	return n.clock <= max(n.extendedUntil, p.extendedUntil)
 }
@@ -69,7 +69,7 @@ func (n *Node) updateQuiescence() {
 
 func (n *Node) canQuiesce() bool {
 	isUnsettled := func(p *peer) bool {
-		return p.outbound == nil || n.clock-p.heardAt > n.limits.ElectionTimeout || n.clock-p.neededAt > n.limits.ElectionTimeout
+		return p.outbound == nil || n.clock-p.lastReceivedAt > n.limits.ElectionTimeout || n.clock-p.neededAt > n.limits.ElectionTimeout
 	}
 	return n.clock-n.activeAt >= n.limits.QuiescenceTimeout && n.isElectionTimeoutTick() && !n.isStopping && !n.log.isFlushing && n.log.err == nil &&
 		!slices.ContainsFunc(n.peers, isUnsettled) && !slices.ContainsFunc(n.groups, (*group).needsTicks)
@@ -78,7 +78,7 @@ func (n *Node) canQuiesce() bool {
 // needsTicks reports whether the group has work in progress or a timeout running.
 func (g *group) needsTicks() bool {
 	if g.raft == nil || !g.HasData || g.hasTask || g.databaseErr != nil || g.needsSync() || g.node.clock >= g.verifyAt ||
-		len(g.silentMembers) > 0 || g.writer == nil && g.writtenIndex < g.changeIndex {
+		len(g.unresponsiveMembers) > 0 || g.writer == nil && g.writtenIndex < g.changeIndex {
 		return true
 	}
 	l := g.leadership

@@ -136,7 +136,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 	if extension.IsPeriodic {
 		g.leaderLacksData, p.reportedTimeout = !extension.HasData, extension.Timeout
 		g.trimLog(extension.TrimIndex)
-		g.recordSilences(extension.Silences)
+		g.recordUnresponsivePeriods(extension.UnresponsivePeriods)
 		g.sendReport()
 	}
 }
@@ -167,7 +167,8 @@ func (g *group) sendReport() {
 	state := report{
 		Term: g.Term, Last: g.log.getLast(), CommitIndex: g.commitIndex, HasData: g.HasData, CanRun: g.canRun(),
 		Timeout: g.node.getTimeouts(nil).congestion, HasProof: g.node.log.hasRestartProof(), IsStopping: g.node.isStopping,
-		IsUnverified: !g.isUsable, FreeBytes: uint64(max(g.node.freeBytes, 1)), Silences: g.silentMembers.listSilences(g.node.interpolateClock()),
+		IsUnverified: !g.isUsable, FreeBytes: uint64(max(g.node.freeBytes, 1)),
+		UnresponsivePeriods: g.unresponsiveMembers.listPeriods(g.node.interpolateClock()),
 	}
 	if g.isForkedLeader(g.leader) { // The leader then finds that it lacks this entry.
 		state.Last = g.log.getPosition(g.commitIndex)
@@ -190,7 +191,7 @@ func (g *group) sendReport() {
 	})
 }
 
-func (g *group) canRun() bool { return g.settings.canRun && g.findObstacle() == noObstacle }
+func (g *group) canRun() bool { return g.settings.canRun && g.findBlockingReason() == notBlocked }
 
 func (g *group) handleConnection(p *peer) {
 	switch {

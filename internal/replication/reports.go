@@ -70,7 +70,7 @@ func (l *leadership) handleReport(p *peer, received report) {
 	isMatchUnknown := f.report.Term == 0 || f.needsSnapshot || f.matchIndex < l.log.base.Index
 	f.report, p.reportedTimeout = received, received.Timeout
 	f.recordResponse(l.node.clock)
-	l.extendSilences(received.Silences)
+	l.extendUnresponsivePeriods(received.UnresponsivePeriods)
 	l.updateStream(f)
 	isMatching := received.HasData && l.log.contains(received.Last)
 	commonIndex := min(received.CommitIndex, l.commitIndex)

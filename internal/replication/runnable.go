@@ -7,50 +7,50 @@ import (
 
 var errUnresponsive = fmt.Errorf("%w: its kernel does not respond", ErrNotCommitted)
 
-// obstacle says why a replica cannot run its instance. Its text completes "this node cannot run the instance, because".
-type obstacle string
+// blockingReason says why a replica cannot run its instance. Its text completes "this node cannot run the instance, because".
+type blockingReason string
 
 const (
-	noObstacle       obstacle = ""
-	obstacleNoData   obstacle = "its replica waits for a snapshot"
-	obstacleFailure  obstacle = "its replica cannot be used"
-	obstacleFork     obstacle = "its replicas have two histories"
-	obstacleWriter   obstacle = "its previous kernel has not closed the database"
-	obstacleReader   obstacle = "a backup, a View or another program is reading its replica"
-	obstacleRecovery obstacle = "its replica is being recovered"
-	obstacleBacklog  obstacle = "its replica is still applying earlier commits"
+	notBlocked        blockingReason = ""
+	blockedByNoData   blockingReason = "its replica waits for a snapshot"
+	blockedByFailure  blockingReason = "its replica cannot be used"
+	blockedByFork     blockingReason = "its replicas have two histories"
+	blockedByWriter   blockingReason = "its previous kernel has not closed the database"
+	blockedByReader   blockingReason = "a backup, a View or another program is reading its replica"
+	blockedByRecovery blockingReason = "its replica is being recovered"
+	blockedByBacklog  blockingReason = "its replica is still applying earlier commits"
 )
 
-// findObstacle decides canRun, by which a replica campaigns, is chosen as a successor, keeps its leadership and gets a Writer.
-// Without an obstacle, a leader waits only for the entries that are being committed or applied.
-func (g *group) findObstacle() obstacle {
+// findBlockingReason decides canRun, by which a replica campaigns, is chosen as a successor, keeps its leadership and gets a Writer.
+// Without a blocking reason, a leader waits only for the entries that are being committed or applied.
+func (g *group) findBlockingReason() blockingReason {
 	isOverdue := g.node.clock-g.appliedAt > g.node.getTimeouts(nil).congestion
 	switch {
 	case !g.HasData:
-		return obstacleNoData
+		return blockedByNoData
 	case g.databaseErr != nil:
-		return obstacleFailure
+		return blockedByFailure
 	case g.isForked():
-		return obstacleFork
+		return blockedByFork
 	case g.writer != nil && g.writer.err != nil:
-		return obstacleWriter
+		return blockedByWriter
 	case g.writer != nil:
-		return noObstacle
+		return notBlocked
 	case g.isBusy:
-		return obstacleReader
+		return blockedByReader
 	case !g.isUsable && (g.leadership == nil || isOverdue): // A leader that has just released its Writer is usable again at once.
-		return obstacleRecovery
+		return blockedByRecovery
 	case isOverdue:
-		return obstacleBacklog
+		return blockedByBacklog
 	}
-	return noObstacle
+	return notBlocked
 }
 
 // noteApplied records that the database has nothing left to apply, or has just made progress.
 func (g *group) noteApplied() {
 	couldRun := g.canRun()
 	if g.appliedAt, g.isBusy = g.node.clock, false; !couldRun && g.canRun() {
-		g.announceObstacle()
+		g.announceBlockingReason()
 	}
 }
 
@@ -58,12 +58,12 @@ func (g *group) noteApplied() {
 func (g *group) noteReader() {
 	if !g.isBusy && g.writer == nil && (!g.isUsable || g.writtenIndex < g.changeIndex) {
 		g.isBusy = true
-		g.announceObstacle()
+		g.announceBlockingReason()
 	}
 }
 
-// announceObstacle follows a change of findObstacle, on which a leader must not wait for the next tick.
-func (g *group) announceObstacle() {
+// announceBlockingReason follows a change of findBlockingReason, on which a leader must not wait for the next tick.
+func (g *group) announceBlockingReason() {
 	g.sendReport()
 	g.maintainLeadership()
 	g.node.options.Notify()
@@ -84,13 +84,13 @@ func (w *Writer) Abandon() {
 func (g *group) describeFitness(status *Status) {
 	n := g.node
 	own, _ := g.Configuration.findMember(n.options.Name)
-	isBelowFloor := g.log.getLast().isBefore(g.Floor)
-	status.Obstacle, status.IsVoter = string(g.findObstacle()), own.IsVoter
+	isBelowLowerBound := g.log.getLast().isBefore(g.LowerBound)
+	status.BlockingReason, status.IsVoter = string(g.findBlockingReason()), own.IsVoter
 	status.HasConflict = g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
 	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.isForked() || status.HasConflict
-	status.NeedsForce = isBelowFloor && own.IsVoter || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
+	status.NeedsForce = isBelowLowerBound && own.IsVoter || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
 	// A reader delays only the database, which the log can restore.
 	isRecovered := g.isUsable || g.canFinishRecovery && (g.isBusy || n.clock-g.appliedAt <= n.getTimeouts(nil).congestion)
 	status.IsCurrentVoter = own.IsVoter && (own.WasVoter || !g.Configuration.isJoint()) && g.raft != nil && g.HasData && isRecovered &&
-		!isBelowFloor && !status.HasLocalFault && !n.isLogStalled()
+		!isBelowLowerBound && !status.HasLocalFault && !n.isLogStalled()
 }

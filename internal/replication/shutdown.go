@@ -7,10 +7,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
-// shutdownTimeouts bounds PrepareShutdown: one timeout to notice a silent voter, and two for an election and the demotion.
+// shutdownTimeouts bounds PrepareShutdown: one timeout to notice an unresponsive voter, and two for an election and the demotion.
 const shutdownTimeouts = 3
 
-// PrepareShutdown has the silent voters of this node's groups demoted at once. Without a restart proof, as after a reboot,
+// PrepareShutdown has the unresponsive voters of this node's groups demoted at once. Without a restart proof, as after a reboot,
 // the node's next start would otherwise wait for them. It returns when no such voter remains, ctx ends or a few
 // election timeouts have passed.
 //
@@ -24,7 +24,7 @@ func (n *Node) PrepareShutdown(ctx context.Context) {
 	}
 	n.isStopping = true
 	n.noteActivity()
-	ctx, cancel := base.WithTimeout(ctx, n.scheduler, shutdownTimeouts*n.getTimeouts(nil).silence)
+	ctx, cancel := base.WithTimeout(ctx, n.scheduler, shutdownTimeouts*n.getTimeouts(nil).response)
 	defer cancel()
 	for _, g := range n.groups {
 		g.sendReport()
@@ -39,7 +39,7 @@ func (n *Node) PrepareShutdown(ctx context.Context) {
 	}
 }
 
-// awaitsDemotion reports whether the group has a silent voter, and can demote it.
+// awaitsDemotion reports whether the group has an unresponsive voter, and can demote it.
 func (g *group) awaitsDemotion() bool {
 	n, c := g.node, &g.Configuration
 	isResponding := func(node string) bool {
@@ -47,11 +47,11 @@ func (g *group) awaitsDemotion() bool {
 			return true
 		}
 		p := n.findPeer(node)
-		respondedAt := p.heardAt
-		if since, isSilent := g.silentMembers.find(node); isSilent {
+		respondedAt := p.lastReceivedAt
+		if since, isUnresponsive := g.unresponsiveMembers.find(node); isUnresponsive {
 			respondedAt = since
 		}
-		return p.isConnected() && n.clock-min(respondedAt, p.heardAt) <= n.getTimeouts(p).silence
+		return p.isConnected() && n.clock-min(respondedAt, p.lastReceivedAt) <= n.getTimeouts(p).response
 	}
 	return g.raft != nil && c.hasVoter(n.options.Name) && c.hasQuorum(isResponding) &&
 		(c.isJoint() || c.countVoters() > getMajority(g.getReplicaCount())) &&

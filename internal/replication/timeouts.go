@@ -6,15 +6,15 @@ import "time"
 type timeouts struct {
 	// congestion is Limits.ElectionTimeout, extended by the queueing delays of both nodes and by their round trip.
 	congestion time.Duration
-	// silence is the time without a frame after which the peer counts as unreachable.
-	silence time.Duration
+	// response is the time without a frame after which the peer counts as unreachable.
+	response time.Duration
 	// progress is the time without a response after which a leader gives up a majority or a snapshot.
 	progress time.Duration
-	// hello and disconnection close a connection that is silent before or after its hello.
+	// hello and disconnection close a connection that is unresponsive before or after its hello.
 	hello, disconnection time.Duration
-	// demotion applies to a silent voter unless provedDemotion does, and to a node that has no replica.
+	// demotion applies to an unresponsive voter unless provedDemotion does, and to a node that has no replica.
 	demotion, provedDemotion time.Duration
-	// replacement is the silence after which another node gets a copy in place of the peer. crashReplacement applies instead to
+	// replacement is the time without a response after which another node gets a copy in place of the peer. crashReplacement applies instead to
 	// one of Placement.CrashedNodes.
 	replacement, crashReplacement time.Duration
 	// move is how long a leader keeps an instance that the peer should rather run.
@@ -36,13 +36,13 @@ func (n *Node) computeTimeouts(measured peerDelays, isQuiescent bool) (t timeout
 	roundTripTimeout := min(limits.DemotionTimeout, time.Duration(limits.TimeoutPerRoundTrip)*measured.roundTrip)
 	t.congestion = min(limits.DemotionTimeout, max(limits.ElectionTimeout, measured.reportedTimeout,
 		time.Duration(limits.TimeoutPerQueueingDelay)*queueingDelay, roundTripTimeout))
-	// Every failover waits for this, and the measured silences extend it, so queueing counts half (journal/fleet-failovers.md).
+	// Every failover waits for this, and the measured unresponsive periods extend it, so queueing counts half (journal/fleet-failovers.md).
 	electionTimeout := max(limits.ElectionTimeout, t.congestion/2, roundTripTimeout)
-	t.silence = max(electionTimeout, min(2*measured.longestSilence, limits.DemotionTimeout/2))
+	t.response = max(electionTimeout, min(2*measured.longestFrameGap, limits.DemotionTimeout/2))
 	if isQuiescent { // A response can wait for one long tick on each node.
-		t.silence = max(t.silence, electionTimeout+2*limits.ElectionTimeout-limits.HeartbeatInterval)
+		t.response = max(t.response, electionTimeout+2*limits.ElectionTimeout-limits.HeartbeatInterval)
 	}
-	t.progress = 2 * max(t.silence, t.congestion)
+	t.progress = 2 * max(t.response, t.congestion)
 	t.hello = max(t.progress, min(2*measured.longestHelloWait, 2*limits.DemotionTimeout))
 	factor := int64(t.congestion / limits.ElectionTimeout)
 	t.demotion = limits.DemotionTimeout * time.Duration(factor)

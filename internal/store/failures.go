@@ -39,7 +39,7 @@ type failureLogIndex int
 
 const (
 	mainFailureLog failureLogIndex = iota
-	// doneCompensationLog has the done calls with IsAwaitedByRedrive, which must not evict a failure. It needs record.DecisionFormat.
+	// doneCompensationLog has the done calls with IsAwaitedByRedrive, which must not evict a failure. It needs record.Format7.
 	doneCompensationLog
 	failureLogCount
 )

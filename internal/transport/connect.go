@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// lookupTimeout allows for two silent name servers, each of which takes 5 seconds.
+	// lookupTimeout allows for two unresponsive name servers, each of which takes 5 seconds.
 	lookupTimeout = 13 * time.Second
 	// connectTimeout applies to each IP address.
 	connectTimeout = 2 * time.Second

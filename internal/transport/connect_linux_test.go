@@ -50,16 +50,16 @@ func listenWithoutAnswering(t *testing.T, address [4]byte, port int) {
 }
 
 func TestDialTriesNextAddressWhileFirstDropsPackets(t *testing.T) {
-	silent, working := [4]byte{127, 0, 0, 2}, [4]byte{127, 0, 0, 3}
+	unresponsive, working := [4]byte{127, 0, 0, 2}, [4]byte{127, 0, 0, 3}
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: working[:]})
 	require.NoError(t, err)
 	defer listener.Close()
 	port := listener.Addr().(*net.TCPAddr).Port
-	listenWithoutAnswering(t, silent, port)
+	listenWithoutAnswering(t, unresponsive, port)
 	defer func(original *net.Resolver) { net.DefaultResolver = original }(net.DefaultResolver)
 	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		client, server := net.Pipe()
-		go answerQuery(server, silent, working)
+		go answerQuery(server, unresponsive, working)
 		return client, nil
 	}}
 

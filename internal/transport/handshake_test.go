@@ -87,7 +87,7 @@ func TestOtherProtocolsAreReported(t *testing.T) {
 		defer httpServer.Close()
 		client.handshakes.timeout = eventTimeout / 3
 		client.Dial("server", httpServer.Listener.Addr().String())
-		// The HTTP server stays silent if the random ClientHello contains no line feed.
+		// The HTTP server sends nothing if the random ClientHello contains no line feed.
 		require.Regexp(t, `not a callkernel instance: it sent "HTTP/|sent no data`, receiveEvent(t, client.dialErrors))
 
 		for range 3 {
@@ -99,15 +99,15 @@ func TestOtherProtocolsAreReported(t *testing.T) {
 	})
 }
 
-func TestSilentServerTimesOutAndIsReset(t *testing.T) {
-	silentServer := httptest.NewUnstartedServer(nil)
-	defer silentServer.Close()
+func TestUnresponsiveServerTimesOutAndIsReset(t *testing.T) {
+	unresponsiveServer := httptest.NewUnstartedServer(nil)
+	defer unresponsiveServer.Close()
 	client := newEndpoint(t, "client", certstest.NewAuthority(t))
 	client.handshakes.timeout = 10 * time.Millisecond
-	client.Dial("server", silentServer.Listener.Addr().String())
+	client.Dial("server", unresponsiveServer.Listener.Addr().String())
 	require.ErrorIs(t, receiveEvent(t, client.dialErrors), os.ErrDeadlineExceeded)
 
-	accepted, err := silentServer.Listener.Accept()
+	accepted, err := unresponsiveServer.Listener.Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
 	_, err = io.ReadAll(accepted)

@@ -82,15 +82,15 @@ func TestQueuedDialIsAbandonedBeforeItConnects(t *testing.T) {
 
 func TestAnsweredClientIsEvictedOnlyAfterContendedTimeout(t *testing.T) {
 	authority := certstest.NewAuthority(t)
-	for silence, expectEviction := range map[time.Duration]bool{2 * laterReadTimeout: false, contendedHandshakeTimeout + 1: true} {
+	for unresponsiveDuration, expectEviction := range map[time.Duration]bool{2 * laterReadTimeout: false, contendedHandshakeTimeout + 1: true} {
 		client, server := newEndpoint(t, "client", authority), newEndpoint(t, "server", authority)
 		config := client.Credentials.NewClientConfig("server")
 		config.VerifyConnection = func(tls.ConnectionState) error { // The server has answered the ClientHello.
 			server.waitForInboundSocket(t, func(s *socket) bool { return s.evictionTime.Load() != nil })
-			server.handshakes.evictIdleSockets(time.Now().Add(silence))
+			server.handshakes.evictIdleSockets(time.Now().Add(unresponsiveDuration))
 			return nil
 		}
-		_, err := readGreeting(tls.Client(server.openRawSocket(t, ""), config))
-		require.Equal(t, expectEviction, err != nil, "silence %s, error %v", silence, err)
+		_, err := readHandshakeReply(tls.Client(server.openRawSocket(t, ""), config))
+		require.Equal(t, expectEviction, err != nil, "silence %s, error %v", unresponsiveDuration, err)
 	}
 }

@@ -9,4 +9,4 @@ as restored, and an empty file not on a node whose log has entries, where it may
 
 **Cost.** None beyond that of [A8](a8-restore-replaced-by-empty-instance.md).
 
-**Tests.** `TestBackupContinuesKnownGroupWithoutData`, `TestForceRestoresBackupWhileMemberIsSilent`. The script also passes with `FAULT=damage` and `FAULT=deletion`.
+**Tests.** `TestBackupContinuesKnownGroupWithoutData`, `TestForceRestoresBackupWhileMemberIsUnresponsive`. The script also passes with `FAULT=damage` and `FAULT=deletion`.

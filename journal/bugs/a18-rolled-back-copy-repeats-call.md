@@ -15,4 +15,4 @@ Each cycle of the writer has two more stores to memory.
 
 **Still open.** A rollback passes if the lost commits reached only peers that the old content has never met and [has no call for](rollback-before-new-peer-repeats-call.md), or [no peer](unwitnessed-rollback-repeats-key.md).
 
-**Tests.** `TestRolledBackSingleCopyRepeatsNoCallWhileCalleeIsSilent`, `TestSingleCopyWithoutRestartProofExecutesNothingUntilPeerAnswers`. The tests of undetected rollbacks now force the start.
+**Tests.** `TestRolledBackSingleCopyRepeatsNoCallWhileCalleeIsUnresponsive`, `TestSingleCopyWithoutRestartProofExecutesNothingUntilPeerAnswers`. The tests of undetected rollbacks now force the start.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to three election timeouts in such a `Shutdown`. If the node never returns in spite of the error, the silent node's return no longer restores a majority.
 
-**Test.** `TestPodRecreationBesideSilentHostNeedsNoOperator`.
+**Test.** `TestPodRecreationBesideUnresponsiveHostNeedsNoOperator`.

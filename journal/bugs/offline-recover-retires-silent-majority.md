@@ -8,4 +8,4 @@
 
 **Cost.** A service that has lost every disk needs `--force`.
 
-**Test.** `TestOfflineRecoveryOfBackupNeedsForceWhileNodesAreSilent`.
+**Test.** `TestOfflineRecoveryOfBackupNeedsForceWhileNodesAreUnresponsive`.

@@ -8,4 +8,4 @@
 
 **Cost.** None. `status` still advises `recover`, whose error gives the next step.
 
-**Test.** `TestRecoveryOfRetiredGroupNeedsForceWhileItsSuccessorIsSilent`.
+**Test.** `TestRecoveryOfRetiredGroupNeedsForceWhileItsSuccessorIsUnresponsive`.

@@ -112,7 +112,7 @@ func (r *QueryRegistry) findQuery(name base.MethodName) (query *registeredQuery,
 
 func newQueryTable(f *Forwarder) requestTable {
 	table := newRequestTable(f, f.options.QueryNetwork)
-	table.execute, table.noteSilence, table.closesOnMove = f.answerQuery, f.options.SuspectInstance, true
+	table.execute, table.noteMissingAnswer, table.closesOnMove = f.answerQuery, f.options.SuspectInstance, true
 	table.hasLeft = func(string, string) bool { return false } // The multiplexer closes the connection then.
 	return table
 }

@@ -30,8 +30,8 @@ type requestTable struct {
 	hasLeft func(instance, target string) bool
 	// closesOnMove says that a connection serves one instance, so that it is dialed again once that has moved.
 	closesOnMove bool
-	// noteSilence is called, under the mutex, when a request to target is probed.
-	noteSilence func(target string)
+	// noteMissingAnswer is called, under the mutex, when a request to target is probed.
+	noteMissingAnswer func(target string)
 	// conns holds the outbound connection to each node, which is nil during its dial.
 	conns map[string]base.Conn
 	// pending holds the requests that wait for an answer, and pendingByRoute lists them in order. A list can be empty.
@@ -73,10 +73,10 @@ func (t servedTask) cancel() { t() }
 
 func newRequestTable(f *Forwarder, network base.Network) requestTable {
 	return requestTable{
-		execute:     func(ctx context.Context, _ string, message *request) *response { return f.executeRequest(ctx, message) },
-		hasLeft:     func(instance, target string) bool { return f.host.GetLeader(instance).Node != target },
-		noteSilence: func(string) {},
-		forwarder:   f, network: network, conns: map[string]base.Conn{},
+		execute:           func(ctx context.Context, _ string, message *request) *response { return f.executeRequest(ctx, message) },
+		hasLeft:           func(instance, target string) bool { return f.host.GetLeader(instance).Node != target },
+		noteMissingAnswer: func(string) {},
+		forwarder:         f, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, pendingByRoute: map[route]*list.List{}, served: map[base.Conn]map[uint64]servedRequest{},
 		waitingResponses: map[base.Conn][]base.Signal{},
 	}
@@ -110,7 +110,7 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 		frame, wasResent := pending.frame, pending.wasResent
 		if answer == nil && now >= resendTime {
 			if conn = t.findOrDial(target); resendTime != 0 {
-				t.noteSilence(target)
+				t.noteMissingAnswer(target)
 				frame, pending.isProbed = encodeBareRequest(kindProbe, pending.id, message.instance), true
 			}
 			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)

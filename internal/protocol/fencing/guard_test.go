@@ -116,7 +116,7 @@ func TestReplicatedDatabaseIsActiveAtOnceUnlessItIsBackup(t *testing.T) {
 	require.Equal(t, Step{Connect: []string{"recent"}}, g.StartVerification([]string{"recent"}))
 	require.Equal(t, base.ModeActive, g.GetMode())
 	require.Empty(t, g.ListLaggingWitnesses())
-	require.NotEmpty(t, g.FindObjection(Evidence{Hello: &wire.Hello{SeenIncarnation: ownIncarnation}, LacksSeenPosition: true}))
+	require.NotEmpty(t, g.FindFenceReason(Evidence{Hello: &wire.Hello{SeenIncarnation: ownIncarnation}, LacksSeenPosition: true}))
 	require.True(t, newGuard(t, record.Meta{FileIdentity: record.BackupFileIdentity}, 5, true).IsCopy())
 }
 
@@ -129,7 +129,7 @@ func TestWitnessLagsUntilItAcknowledgesLatestWork(t *testing.T) {
 	require.Empty(t, g.ListLaggingWitnesses())
 }
 
-func TestFindObjection(t *testing.T) {
+func TestFindFenceReason(t *testing.T) {
 	known := record.ChannelRecord{Incarnation: 20}
 	for _, testCase := range []struct {
 		hello    wire.Hello
@@ -146,9 +146,9 @@ func TestFindObjection(t *testing.T) {
 	} {
 		removed := []record.RemovedIncarnation{{Incarnation: 5, LastCommit: 50}}
 		g := newGuard(t, record.Meta{FileIdentity: "other", Predecessors: []base.Incarnation{3}, RemovedIncarnations: removed}, 1, false)
-		objection := g.FindObjection(Evidence{Hello: &testCase.hello, Channel: known})
-		require.Equal(t, testCase.expected == "", objection == "", "%+v", testCase.hello)
-		require.Contains(t, objection, testCase.expected)
+		fenceReason := g.FindFenceReason(Evidence{Hello: &testCase.hello, Channel: known})
+		require.Equal(t, testCase.expected == "", fenceReason == "", "%+v", testCase.hello)
+		require.Contains(t, fenceReason, testCase.expected)
 	}
 }
 
@@ -161,7 +161,7 @@ func TestNewDatabaseWaitsForNoPeerAndIsFencedOnlyIfRestored(t *testing.T) {
 		failAll(g, asked...)
 		step := g.Advance()
 		require.Equal(t, !isRestored, step.Trust)
-		require.Equal(t, isRestored, step.Objection != "")
+		require.Equal(t, isRestored, step.FenceReason != "")
 	}
 }
 

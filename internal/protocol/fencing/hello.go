@@ -20,8 +20,8 @@ type Evidence struct {
 	LacksSeenPosition bool
 }
 
-// FindObjection returns how evidence proves that the database has lost commits, or "". The peer is the subject of the text.
-func (g *Guard) FindObjection(evidence Evidence) string {
+// FindFenceReason returns how evidence proves that the database has lost commits, or "". The peer is the subject of the text.
+func (g *Guard) FindFenceReason(evidence Evidence) string {
 	switch hello, own := evidence.Hello, g.Meta.Incarnation; {
 	case slices.Contains(hello.Retired, own):
 		return fmt.Sprintf("has retired its incarnation %s", own)
@@ -39,7 +39,7 @@ func (g *Guard) FindObjection(evidence Evidence) string {
 	return ""
 }
 
-// DescribeLostPosition returns the objection of a peer that has seen a position which the database lacks.
+// DescribeLostPosition returns the fence reason from a peer that has seen a position which the database lacks.
 func DescribeLostPosition(seen base.Position) string {
 	return fmt.Sprintf("has seen position %s, which this database does not contain", seen)
 }
@@ -64,7 +64,7 @@ func (g *Guard) canConfirm(evidence Evidence) bool {
 	return !g.IsCopy() || known.Incarnation == 0 || known.Incarnation == evidence.Hello.Incarnation || known.Drain != wire.NotDrained
 }
 
-// NoteHello records the verdict of evidence. Any objection must have been applied. It reports whether the database is still trusted.
+// NoteHello records the verdict of evidence. Any fence reason must have been applied. It reports whether the database is still trusted.
 func (g *Guard) NoteHello(evidence Evidence) (isTrusted bool) {
 	p := g.getPeer(evidence.Hello.From)
 	p.hasSentHello = true

@@ -14,17 +14,17 @@ const (
 	// maxLeaseLatency is the longest time from the binding of a call to its first status that leases cover.
 	maxLeaseLatency = 2 * time.Second
 	// congestionDuration is how long the queue must stay above its target, so that a single stall throttles nobody.
-	// That also applies while throttles are being lifted, which one large turn would otherwise undo.
+	// That also applies while flows are being unthrottled, which one large turn would otherwise undo.
 	congestionDuration = 100 * time.Millisecond
 	// throttleRepeatInterval is how long after a Throttle, beyond the queue, further fresh calls suggest that it was lost.
 	throttleRepeatInterval = 250 * time.Millisecond
-	// After congestion, no throttle is lifted for minLiftDelay plus liftDelayPerFlow each, up to maxLiftDelay. That
+	// After congestion, no flow is unthrottled for minUnthrottleDelay plus unthrottleDelayPerFlow each, up to maxUnthrottleDelay. That
 	// bounds the part of a lasting overload that is spent on trying the fresh lane again.
-	minLiftDelay     = 100 * time.Millisecond
-	liftDelayPerFlow = time.Millisecond
-	maxLiftDelay     = 500 * time.Millisecond
-	// firstLiftDivisor gives the fraction of the throttles that are lifted first. It doubles with each poll.
-	firstLiftDivisor = 32
+	minUnthrottleDelay     = 100 * time.Millisecond
+	unthrottleDelayPerFlow = time.Millisecond
+	maxUnthrottleDelay     = 500 * time.Millisecond
+	// firstUnthrottleDivisor gives the fraction of the flows that are unthrottled first. It doubles with each poll.
+	firstUnthrottleDivisor = 32
 )
 
 // throttle bounds the delay of the fresh lane. Windows alone cannot: a thousand callers with one call each are a
@@ -39,8 +39,8 @@ type throttle[T any] struct {
 	// isCongested says that it has been above its target for congestionDuration.
 	isCongested bool
 	congestedAt time.Duration
-	// liftCount is the size of the latest group, or 0 after congestion.
-	liftCount int
+	// unthrottleCount is the size of the latest group, or 0 after congestion.
+	unthrottleCount int
 }
 
 type flowThrottle struct {
@@ -112,18 +112,18 @@ func (t *throttle[T]) observePressure(now time.Duration, pressure int) {
 	}
 	t.aboveTargetSince = base.PickEarliest(t.aboveTargetSince, now)
 	if t.isCongested || now-t.aboveTargetSince >= congestionDuration {
-		t.isCongested, t.congestedAt, t.liftCount = true, now, 0
+		t.isCongested, t.congestedAt, t.unthrottleCount = true, now, 0
 	}
 }
 
-// liftFlows runs once per pollInterval, in which startCount calls start. Each flow that it lifts brings about one call.
-func (t *throttle[T]) liftFlows(now time.Duration, method base.MethodName, startCount int, output Output[T]) {
-	delay := min(minLiftDelay+time.Duration(t.flows.Len())*liftDelayPerFlow, maxLiftDelay)
+// unthrottleFlows runs once per pollInterval, in which startCount calls start. Each flow that it unthrottles brings about one call.
+func (t *throttle[T]) unthrottleFlows(now time.Duration, method base.MethodName, startCount int, output Output[T]) {
+	delay := min(minUnthrottleDelay+time.Duration(t.flows.Len())*unthrottleDelayPerFlow, maxUnthrottleDelay)
 	if t.flows.Len() == 0 || !t.hasShortQueue() || now-t.congestedAt < delay {
 		return
 	}
-	t.liftCount = clamp(2*t.liftCount, max(t.flows.Len()/firstLiftDivisor, 1), startCount)
-	for remaining := t.liftCount; remaining > 0 && t.flows.Len() > 0; {
+	t.unthrottleCount = clamp(2*t.unthrottleCount, max(t.flows.Len()/firstUnthrottleDivisor, 1), startCount)
+	for remaining := t.unthrottleCount; remaining > 0 && t.flows.Len() > 0; {
 		if f := t.flows.PopFront(); f.isThrottled {
 			f.isThrottled = false
 			output.Send(f.connection, &wire.Throttle{Method: method})

@@ -113,7 +113,7 @@ func (l *Limiter) advanceConfirmation() (wakeAt time.Duration) {
 	for _, name := range l.members.Names {
 		if queriedAt, isAwaited := c.queriedAt[name]; isAwaited && (queriedAt == 0 || l.now-queriedAt >= queryInterval) && l.getSession(name) != 0 {
 			if c.queriedAt[name] = l.now; queriedAt != 0 {
-				l.host.NoteSilence(name)
+				l.host.NoteMissingAnswer(name)
 			}
 			l.send(name, &wire.ShareQuery{Limit: l.name, Nonce: c.nonce, Fingerprint: l.division.Fingerprint})
 		}

@@ -32,8 +32,8 @@ type Host interface {
 	GetSession(instance string) uint64
 	// Send sends message if the transaction commits.
 	Send(instance string, message wire.Message)
-	// NoteSilence reports that instance has not answered.
-	NoteSilence(instance string)
+	// NoteMissingAnswer reports that instance has not answered.
+	NoteMissingAnswer(instance string)
 	Save(limit *record.RateLimit)
 }
 

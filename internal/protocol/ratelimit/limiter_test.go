@@ -126,7 +126,7 @@ func (i *instance) GetSession(name string) uint64 {
 func (i *instance) Send(name string, message wire.Message) {
 	i.unsent = append(i.unsent, receivedMessage{name, message})
 }
-func (*instance) NoteSilence(string) {}
+func (*instance) NoteMissingAnswer(string) {}
 
 func (i *instance) Save(limit *record.RateLimit) {
 	i.unsaved = new(*limit)

@@ -162,7 +162,7 @@ func (l *Limiter) sendReports(isShort bool) (wakeAt time.Duration) {
 func (l *Limiter) sendDemand(k *link, count int) {
 	if k.askedCount > 0 && l.now-k.askedAt >= askInterval {
 		if k.unansweredCount++; k.unansweredCount > 1 {
-			l.host.NoteSilence(k.instance)
+			l.host.NoteMissingAnswer(k.instance)
 		}
 	}
 	k.lastNumber++

@@ -43,7 +43,7 @@ func (c Class) needsGate() bool { return c.needsSlot() || c == GatedTransaction 
 //  3. A task that needs a slot is returned only while its method has a free one, and not after Stop.
 //
 // The state is volatile. It follows from the records, so a rollback needs no undo: the machine queues each
-// task that the transaction has touched again. The zero value is empty.
+// task that the transaction has marked for reconciliation again. The zero value is empty.
 type Scheduler[T any] struct {
 	ready timeSharing[*queue[T]]
 	// uncharged is the queue of the latest task from Next until ChargeTask, or nil.

@@ -119,7 +119,7 @@ func TestTimeoutsAreShortOnlyAfterRecentLoss(t *testing.T) {
 	require.Equal(t, []int64{200, 800, 3200, 5000}, listTimeouts())
 }
 
-func TestAnyFrameEndsSilence(t *testing.T) {
+func TestAnyFrameEndsUnresponsiveness(t *testing.T) {
 	limits := base.NewDefaultLimits()
 	timeouts := NewTimeouts(&limits, 2)
 	require.True(t, timeouts.NoteTimeout(time.Second))

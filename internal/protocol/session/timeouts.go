@@ -13,9 +13,9 @@ const (
 	// lossMemory. TCP loses none, so a timeout there means a busy peer, to which a probe only adds load.
 	losslessTimeoutFactor = 10
 	lossMemory            = 30 * time.Second
-	// silenceTimeoutFactor multiplies Limits.PeerTimeout. An instance that was paused, cut off or busy then
+	// overdueTimeoutFactor multiplies Limits.PeerTimeout. An instance that was paused, cut off or busy then
 	// catches up without a new TLS handshake with each of its peers.
-	silenceTimeoutFactor = 3
+	overdueTimeoutFactor = 3
 	// repeatIntervalPerInstance raises Limits.MaxResendTimeout in a large directory, up to Limits.PeerTimeout, unless the
 	// connection is lossy. That bounds the repetitions per second that a slow instance gets from all its peers together.
 	repeatIntervalPerInstance = 3 * time.Millisecond
@@ -35,8 +35,8 @@ type Timeouts struct {
 	mean, deviation, minimum time.Duration
 	// lossyUntil is lossMemory after the latest proven loss, in either direction.
 	lossyUntil time.Duration
-	// silentSince is the first timeout since the peer's last frame, or 0.
-	silentSince time.Duration
+	// overdueSince is the first timeout since the peer's last frame, or 0.
+	overdueSince time.Duration
 }
 
 // NewTimeouts returns the state of a new connection in a directory of instanceCount instances.
@@ -102,24 +102,24 @@ func (t *Timeouts) GetRepeatDelay(now time.Duration) time.Duration {
 // IsLossy reports whether the connection has recently lost a message.
 func (t *Timeouts) IsLossy(now time.Duration) bool { return now < t.lossyUntil }
 
-// NoteFrame records a sign of life, and reports whether it ends a silence.
-func (t *Timeouts) NoteFrame() (wasSilent bool) {
-	wasSilent, t.silentSince = t.silentSince != 0, 0
-	return wasSilent
+// NoteFrame records a sign of life, and reports whether it follows an overdue answer.
+func (t *Timeouts) NoteFrame() (wasOverdue bool) {
+	wasOverdue, t.overdueSince = t.overdueSince != 0, 0
+	return wasOverdue
 }
 
-// NoteTimeout records an overdue answer, and returns false if the peer has been silent for too long.
+// NoteTimeout records an overdue answer, and returns false if the peer has been unresponsive for too long.
 func (t *Timeouts) NoteTimeout(now time.Duration) (isAlive bool) {
-	if t.silentSince == 0 {
-		t.silentSince = now
+	if t.overdueSince == 0 {
+		t.overdueSince = now
 	}
-	return now-t.silentSince < silenceTimeoutFactor*t.limits.PeerTimeout
+	return now-t.overdueSince < overdueTimeoutFactor*t.limits.PeerTimeout
 }
 
-// IsUnresponsive reports whether the peer has been silent for two timeouts in a row.
+// IsUnresponsive reports whether the peer has been unresponsive for two timeouts in a row.
 func (t *Timeouts) IsUnresponsive(now time.Duration) bool {
-	return t.silentSince != 0 && now-t.silentSince > min(2*t.GetResendTimeout(now, 0, 0), t.limits.MaxResendTimeout)
+	return t.overdueSince != 0 && now-t.overdueSince > min(2*t.GetResendTimeout(now, 0, 0), t.limits.MaxResendTimeout)
 }
 
-// IsSilent reports whether an answer has become overdue since the peer's last frame.
-func (t *Timeouts) IsSilent() bool { return t.silentSince != 0 }
+// HasOverdueAnswer reports whether an answer has become overdue since the peer's last frame.
+func (t *Timeouts) HasOverdueAnswer() bool { return t.overdueSince != 0 }

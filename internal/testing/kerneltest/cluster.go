@@ -111,7 +111,7 @@ func (n *Node) Start() {
 	require.NoError(n.Cluster.tb, n.Kernel.Start(n.Cluster.Context))
 }
 
-// StartConfirmed is Start for a single copy that is not to wait for silent peers.
+// StartConfirmed is Start for a single copy that is not to wait for unresponsive peers.
 func (n *Node) StartConfirmed() {
 	n.Cluster.tb.Helper()
 	n.Start()

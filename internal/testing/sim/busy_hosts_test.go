@@ -111,8 +111,8 @@ func TestInstanceThatIsBehindLeavesBusyHostSoon(t *testing.T) {
 	})
 }
 
-// Late ticks give every node the highest timeout factor. A starved peer is as silent as one behind a broken link.
-func TestSilenceBetweenCongestedNodesMovesNothingUnlessItLasts(t *testing.T) {
+// Late ticks give every node the highest timeout factor. A starved peer is as unresponsive as one behind a broken link.
+func TestUnresponsivenessBetweenCongestedNodesMovesNothingUnlessItLasts(t *testing.T) {
 	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
 		leader := f.findPreferredMachine()
 		followers := f.listOtherMachines(leader)
@@ -157,7 +157,7 @@ func TestCPUProbesDoNotSpreadThroughBusyService(t *testing.T) {
 }
 
 // A full link delays some connections of the slow node for seconds.
-func TestSuccessorOfSlowNodeDoesNotTakeItsSilenceForBrokenLink(t *testing.T) {
+func TestSuccessorOfSlowNodeDoesNotTakeItsUnresponsivenessForBrokenLink(t *testing.T) {
 	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
 		slow := f.findPreferredMachine()
 		defer newSlowLinkFault(200 * time.Millisecond).inject(slow)()

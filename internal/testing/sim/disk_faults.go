@@ -143,7 +143,7 @@ func (o *operator) restoreInPlace(source *backup) error {
 	return o.rollBackFiles(source)
 }
 
-// forceConfirmation acts as an operator who wrongly overrides the wait for silent peers.
+// forceConfirmation acts as an operator who wrongly overrides the wait for unresponsive peers.
 func (n *node) forceConfirmation() {
 	if process := n.Process; process != nil && process.Kernel != nil {
 		process.Go(func() { _ = process.Kernel.ConfirmInstance(process.Context(), n.Name) }) // A fence or a crash can end it.

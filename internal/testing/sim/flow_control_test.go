@@ -154,9 +154,9 @@ func TestDelayedStartReportDoesNotMakeCalleeLookSlow(t *testing.T) {
 	})
 }
 
-func TestBacklogResumesAfterSilenceBesideAcknowledgedLongCall(t *testing.T) {
+func TestBacklogResumesAfterUnresponsivenessBesideAcknowledgedLongCall(t *testing.T) {
 	runScript(t, func(s *script) {
-		s.limits.WitnessInterval = time.Hour // A report would end the silence.
+		s.limits.WitnessInterval = time.Hour // A report would end the unresponsiveness.
 		s.applyLimits()
 		s.requireStateAfter(time.Minute, s.commitCall(newLongPlan(workload.Behavior{Duration: 10 * time.Minute})), callkernel.StateRunning)
 		s.caller.MessageFaults.SetPartitioned(netfault.AllPeers, netfault.Outbound, true)

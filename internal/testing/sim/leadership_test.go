@@ -432,7 +432,7 @@ func TestCrashingHandlerKillsOnlyNodesOfItsGroup(t *testing.T) {
 }
 
 // The kills come from outside, and the instances have no function that could have caused them.
-func TestRapidKillsConfineNoIdleInstance(t *testing.T) {
+func TestRapidKillsIsolateNoIdleInstance(t *testing.T) {
 	runFleetScript(t, listedTrucks, 5, func(f *fleet) error {
 		f.findPreferredMachine()
 		for range 6 {
@@ -455,7 +455,7 @@ func TestRapidKillsConfineNoIdleInstance(t *testing.T) {
 	})
 }
 
-func TestProblemNamesSilentNodesAndLostDisks(t *testing.T) {
+func TestProblemNamesUnresponsiveNodesAndLostDisks(t *testing.T) {
 	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
 		survivor := f.findPreferredMachine()
 		others := f.listOtherMachines(survivor)
@@ -484,7 +484,7 @@ func TestProblemNamesSilentNodesAndLostDisks(t *testing.T) {
 }
 
 // The kills come from outside, so no single function has enough crashes against it to keep the other replicas waiting.
-func TestInstanceConfinedByRapidKillsFailsOver(t *testing.T) {
+func TestInstanceIsolatedByRapidKillsFailsOver(t *testing.T) {
 	runFleetScript(t, listedTrucks, 5, func(f *fleet) error {
 		f.findPreferredMachine()
 		plan := f.newPlan(soleInstance)
@@ -511,8 +511,8 @@ func TestInstanceConfinedByRapidKillsFailsOver(t *testing.T) {
 	})
 }
 
-// A transaction blocks each other instance, so they cannot leave the node on which trucks.0 is confined.
-func TestConfinedInstanceDoesNotWaitForBlockedInstances(t *testing.T) {
+// A transaction blocks each other instance, so they cannot leave the node on which trucks.0 is isolated.
+func TestIsolatedInstanceDoesNotWaitForBlockedInstances(t *testing.T) {
 	runFleetScript(t, callkernel.Service{Name: "trucks", Instances: 6, Keyed: true}, 3, func(f *fleet) error {
 		f.findPreferredMachine()
 		plan := f.newPlan(soleInstance)

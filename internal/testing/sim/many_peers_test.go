@@ -151,7 +151,7 @@ func TestQueryFromNodeWithManyBrokenLinksIsAnswered(t *testing.T) {
 	})
 }
 
-// recentCallerCount is the number of most recent peers that every start of a kernel asks for an objection.
+// recentCallerCount is the number of most recent peers that every start of a kernel asks for proof of lost commits.
 const recentCallerCount = 32
 
 // returnToPreferredMachine fails soleInstance over, leaves all but the last recentCallerCount callers idle, and calls beforeMove

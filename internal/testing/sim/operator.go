@@ -105,11 +105,11 @@ func (o *operator) checkFenceOfMove(target *node, files disk.Snapshot) error {
 
 // explainsFence reports whether reason says that peer cannot confirm a copy, for a cause that the run has given that peer.
 func (o *operator) explainsFence(peer *node, reason string) bool {
-	objection, namesPeer := strings.CutPrefix(reason, "peer "+peer.Name+" ")
+	fenceReason, namesPeer := strings.CutPrefix(reason, "peer "+peer.Name+" ")
 	switch {
-	case !namesPeer || !strings.Contains(objection, "and so cannot confirm"):
+	case !namesPeer || !strings.Contains(fenceReason, "and so cannot confirm"):
 		return false
-	case strings.HasPrefix(objection, "runs on a copy too"):
+	case strings.HasPrefix(fenceReason, "runs on a copy too"):
 		return strings.HasPrefix(peer.FileIdentity, "copy-") || slices.Contains(o.clonedInstances, peer.Name)
 	}
 	return slices.Contains(o.lostInstances, peer.Name)

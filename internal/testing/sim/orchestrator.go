@@ -18,7 +18,7 @@ const (
 	maxPropagationDelay = 15 * time.Second
 	// copyDelay is the time in which a connected replica must have synced a commit.
 	copyDelay = time.Second
-	// repairTimeout is the virtual time in which a service without faults must have all its copies. It covers the replacement of a silent node.
+	// repairTimeout is the virtual time in which a service without faults must have all its copies. It covers the replacement of an unresponsive node.
 	repairTimeout = 7 * time.Minute
 )
 

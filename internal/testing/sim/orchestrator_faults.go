@@ -228,7 +228,7 @@ func (o *orchestrator) getMachine(instance *cluster.Instance) *machine {
 	panic("no machine has the instance " + instance.Name)
 }
 
-// destroyMachine loses the disk of m, whose host falls silent in half of the cases.
+// destroyMachine loses the disk of m, whose host becomes unresponsive in half of the cases.
 func (o *orchestrator) destroyMachine(m *machine) {
 	m.Tracef("is destroyed")
 	o.monitor.noteCopyLoss(m.Instance)

@@ -186,7 +186,7 @@ func TestRestartedNodeStaysUnreadyDuringHandover(t *testing.T) {
 }
 
 // The node has no replica, so it knows the instance only from the reports of its leader.
-func TestRestartedNodeStaysUnreadyWhileLeaderIsSilent(t *testing.T) {
+func TestRestartedNodeStaysUnreadyWhileLeaderIsUnresponsive(t *testing.T) {
 	runFleetScript(t, discoveredTrucks, 4, func(f *fleet) error {
 		leader := f.findPreferredMachine()
 		others := f.listOtherMachines(leader)

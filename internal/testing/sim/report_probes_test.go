@@ -40,7 +40,7 @@ func TestIdleNodeSendsFewerFramesPerSecondThanItsServiceHasNodes(t *testing.T) {
 	})
 }
 
-func TestEachSideOfSilentPartitionCountsOnlyItsOwnNodesAsResponding(t *testing.T) {
+func TestEachSideOfUnresponsivePartitionCountsOnlyItsOwnNodesAsResponding(t *testing.T) {
 	for _, minorityCount := range []int{1, 5} {
 		runFleetScript(t, sixTrucks, largeServiceNodeCount, func(f *fleet) error {
 			f.Sleep(15 * time.Second)

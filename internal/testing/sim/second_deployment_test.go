@@ -97,7 +97,7 @@ func TestListedServiceFormsOnlyThroughInit(t *testing.T) {
 	assert.Empty(t, scenario.runOnce(1, nil).Failure)
 }
 
-func TestInitCreatesNothingOnEmptyNodesWithLockWhilePeerIsSilent(t *testing.T) {
+func TestInitCreatesNothingOnEmptyNodesWithLockWhilePeerIsUnresponsive(t *testing.T) {
 	assert.Empty(t, runSecondDeploymentScript(1, 6, func(f *fleet) error {
 		killNode(f.caller)
 		_, empty := f.replaceWithEmptyNodes(true)
@@ -110,7 +110,7 @@ func TestInitCreatesNothingOnEmptyNodesWithLockWhilePeerIsSilent(t *testing.T) {
 	}))
 }
 
-// The restarted caller still verifies its database, because the host of a third service is silent.
+// The restarted caller still verifies its database, because the host of a third service is unresponsive.
 func TestInitIsRefusedByPeerThatVerifiesItsDatabase(t *testing.T) {
 	assert.Empty(t, runSecondDeploymentScript(1, 1, func(f *fleet) error {
 		killNode(f.caller)

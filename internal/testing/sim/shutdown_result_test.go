@@ -39,13 +39,13 @@ func TestScaleDownDuringRolloutKeepsEveryMajority(t *testing.T) {
 	}
 }
 
-func TestPodRecreationBesideSilentHostNeedsNoOperator(t *testing.T) {
+func TestPodRecreationBesideUnresponsiveHostNeedsNoOperator(t *testing.T) {
 	for index := range 3 {
 		assert.Empty(t, runOperatorScript(uint64(index), discoveredTrucks, 3, func(o *orchestrator) error {
-			silent, recreated, other := o.machines[index], o.machines[(index+1)%3], o.machines[(index+2)%3]
-			o.monitor.beginFault(silent.Instance)
-			setLinkStates(silent, recreated, network.LinkDown, network.LinkDown)
-			setLinkStates(silent, other, network.LinkDown, network.LinkDown)
+			unresponsive, recreated, other := o.machines[index], o.machines[(index+1)%3], o.machines[(index+2)%3]
+			o.monitor.beginFault(unresponsive.Instance)
+			setLinkStates(unresponsive, recreated, network.LinkDown, network.LinkDown)
+			setLinkStates(unresponsive, other, network.LinkDown, network.LinkDown)
 			o.Sleep(5 * time.Second)
 			o.recreatePod(recreated)
 			return o.monitor.waitForProbes(faultStallTimeout)

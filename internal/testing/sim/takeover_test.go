@@ -22,7 +22,7 @@ func (f *fleet) startCallsFor(duration time.Duration) {
 }
 
 // Either follower can win the election, and the paused node resumes just after it.
-func TestInstanceStaysWithTheNodeThatReplacedItsSilentLeader(t *testing.T) {
+func TestInstanceStaysWithTheNodeThatReplacedItsUnresponsiveLeader(t *testing.T) {
 	runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
 		preferred := f.findPreferredMachine()
 		for round := range 8 {

@@ -14,7 +14,7 @@ import (
 const (
 	// heartbeatIdleTime is far longer than any timeout of an election.
 	heartbeatIdleTime = 30 * time.Second
-	// nodeIdleTime replaces it in a cluster with OpenNode, whose backoffs and confinements last for up to a minute.
+	// nodeIdleTime replaces it in a cluster with OpenNode, whose backoffs and crash isolations last for up to a minute.
 	nodeIdleTime = 90 * time.Second
 )
 

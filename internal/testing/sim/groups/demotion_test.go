@@ -54,7 +54,7 @@ func TestDemotionTimeoutDependsOnOtherVotersProofs(t *testing.T) {
 	}
 }
 
-func TestSilenceIsCountedAcrossLeadersAndRestarts(t *testing.T) {
+func TestUnresponsivenessIsCountedAcrossLeadersAndRestarts(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		s.maxPause = time.Second
 		s.startAndConverge()
@@ -71,15 +71,15 @@ func TestSilenceIsCountedAcrossLeadersAndRestarts(t *testing.T) {
 	})
 }
 
-// While a is cut off, it takes each follower for silent. That must not count once it leads again.
-func TestOutdatedSilenceDemotesNobody(t *testing.T) {
+// While a is cut off, it takes each follower for unresponsive. That must not count once it leads again.
+func TestOutdatedUnresponsivenessDemotesNobody(t *testing.T) {
 	runScript(t, 5, func(s *script) {
 		s.maxPause, s.instance.placement.ReplicaCount = time.Second, 5
 		s.startAndConverge()
 		a, follower := s.hosts[0], s.hosts[2]
 		unblock := s.blockNode(a)
 		s.Sleep(50 * time.Second)
-		if s.readStatus(follower).IsLeader { // Only a leader knows the exact silence of a follower.
+		if s.readStatus(follower).IsLeader { // Only a leader knows the exact unresponsiveness of a follower.
 			follower = s.hosts[3]
 		}
 		follower.kill()
@@ -92,7 +92,7 @@ func TestOutdatedSilenceDemotesNobody(t *testing.T) {
 }
 
 // The host of the stopped node reboots, so its next start has no proof.
-func TestGracefulShutdownDemotesSilentVoter(t *testing.T) {
+func TestGracefulShutdownDemotesUnresponsiveVoter(t *testing.T) {
 	for _, indexes := range [][2]int{{2, 0}, {2, 1}, {0, 1}, {0, 2}} {
 		t.Run(fmt.Sprint(indexes), func(t *testing.T) {
 			runScript(t, 3, func(s *script) {

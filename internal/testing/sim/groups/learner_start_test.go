@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// Voter c is silent. While b is cut off too, b and c could promote an earlier start of d, which only a knows to be superseded.
+// Voter c is unresponsive. While b is cut off too, b and c could promote an earlier start of d, which only a knows to be superseded.
 func TestLearnerWaitsUntilItsStartIsCommitted(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		s.startAndConverge()
@@ -28,8 +28,8 @@ func TestLearnerWaitsUntilItsStartIsCommitted(t *testing.T) {
 	})
 }
 
-// Four voters with a silent one would not tolerate the loss of another, although readiness allows it.
-func TestSilentVoterIsDemotedWithThePromotionOfAnotherNode(t *testing.T) {
+// Four voters with an unresponsive one would not tolerate the loss of another, although readiness allows it.
+func TestUnresponsiveVoterIsDemotedWithThePromotionOfAnotherNode(t *testing.T) {
 	for name, nodes := range map[string][]string{"removed": {"a", "b", "d"}, "still placed": {"a", "c", "d", "b"}} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, 4, func(s *script) {
@@ -46,7 +46,7 @@ func TestSilentVoterIsDemotedWithThePromotionOfAnotherNode(t *testing.T) {
 	}
 }
 
-func TestNewLeaderDemotesSilentVoterWithItsFirstPromotion(t *testing.T) {
+func TestNewLeaderDemotesUnresponsiveVoterWithItsFirstPromotion(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		s.startAndConverge()
 		a, b, c, d := s.hosts[0], s.hosts[1], s.hosts[2], s.hosts[3]
@@ -67,7 +67,7 @@ func TestNewLeaderDemotesSilentVoterWithItsFirstPromotion(t *testing.T) {
 	})
 }
 
-func TestPlacedVoterIsDemotedLastAmongSilentVoters(t *testing.T) {
+func TestPlacedVoterIsDemotedLastAmongUnresponsiveVoters(t *testing.T) {
 	runScript(t, 6, func(s *script) {
 		s.instance.placement.ReplicaCount = 5
 		s.startAndConverge()

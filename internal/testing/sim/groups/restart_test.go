@@ -104,7 +104,7 @@ func TestRolledBackLogIsNotProved(t *testing.T) {
 }
 
 // Node b is rolled back and confirmed, and crashes before it has the entries that only a still has.
-func TestProvedStartKeepsFloor(t *testing.T) {
+func TestProvedStartKeepsLowerBound(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
 		a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
@@ -349,7 +349,7 @@ func TestRealCloneIsReported(t *testing.T) {
 }
 
 // A learner that is behind shows nothing about the voters, which may be running the instance without it.
-func TestLearnerBelowItsFloorNeedsNoForce(t *testing.T) {
+func TestLearnerBelowItsLowerBoundNeedsNoForce(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
 		learner := s.hosts[2]

@@ -94,7 +94,7 @@ func TestClosedConnectionStartsElectionAtOnce(t *testing.T) {
 	})
 }
 
-func TestSilentLeaderIsReplacedAfterTimeout(t *testing.T) {
+func TestUnresponsiveLeaderIsReplacedAfterTimeout(t *testing.T) {
 	for name, inject := range map[string]func(*script){
 		"pause":        func(s *script) { s.hosts[0].process.Pause() },
 		"stalled disk": func(s *script) { s.hosts[0].disk.SyncLatency.Typical = time.Minute },

@@ -6,7 +6,7 @@ var earlyResultMutations = []mutation{
 	{"deferred_call_is_shown", "protocol", "IsUnconfirmed", `permit.outcome != nil`, `false`},
 	{"view_shows_inherited_call", "protocol", "IsUnconfirmedInSnapshot", `t.isInherited(call.ID) ||`, ``},
 	{"view_shows_deferred_call", "protocol", "IsUnconfirmedInSnapshot", `|| deferred.Contains(call.ID)`, ``},
-	{"timeout_clears_inherited_mark", "protocol", "handleTimer", `m.touch(mark.call)`, `m.clearMark(mark.call)`},
+	{"timeout_clears_inherited_mark", "protocol", "handleTimer", `m.markForReconcile(mark.call)`, `m.clearMark(mark.call)`},
 	{"signal_reads_unconfirmed_call", "protocol", "draftNewSignal", `m.readConfirmedCall(draft, id)`, `m.ReadCall(draft, id)`},
 	{"search_omits_unconfirmed_call", "engine", "mayMatchOutcome", `s.IncludesState(call.State) &&`, `false &&`},
 	{"unconfirmed_read_commits", "engine", "runTx", `functionErr = unconfirmed`, `_ = unconfirmed`},

@@ -21,7 +21,7 @@ var lockMutations = []mutation{
 	{"init_ignores_ids_of_peers", "node", "checkStoredIDs",
 		`id != n.getDiskID() &&`, `false && id != n.getDiskID() &&`},
 	{"init_trusts_stale_lock", "node", "checkInstancesAreNew",
-		`case !n.members.hasHeardAllNodes():`, `case true:
+		`case !n.members.hasReportsOfAllNodes():`, `case true:
 			return true, nil
-		case !n.members.hasHeardAllNodes():`},
+		case !n.members.hasReportsOfAllNodes():`},
 }

@@ -62,8 +62,8 @@ var restartMutations = []scriptedMutation{
 	// Rule 4.
 	{"TestProvedStartSupersedesNoOtherHost", mutation{"proved_start_raises_generation", "replication", "getProvedSuccessor",
 		`Generation: s.Generation`, `Generation: s.Generation + 1`}},
-	{"TestProvedStartKeepsFloor", mutation{"proved_start_forgets_floor", "replication", "startAfterOpen",
-		`g.node.counters.ProvedStarts++`, `g.Floor = position{}`}},
+	{"TestProvedStartKeepsLowerBound", mutation{"proved_start_forgets_floor", "replication", "startAfterOpen",
+		`g.node.counters.ProvedStarts++`, `g.LowerBound = position{}`}},
 	// Rule 5.
 	{"TestPromotedLearnerRefusesSupersededStart", mutation{"promotion_omits_starts", "replication", "commitConfiguration",
 		`g.mergeStarts(parseStarts(change))`, ``}},
@@ -76,9 +76,9 @@ var restartMutations = []scriptedMutation{
 	// Demotion and replacement.
 	{"TestLearnerWaitsUntilItsStartIsCommitted", mutation{"leader_alone_confirms_learner", "replication", "isCommittedLearner",
 		`latest.Configuration.Index > c.firstLeaderReply.Last.Index &&`, ``}},
-	{"TestSilenceIsCountedAcrossLeadersAndRestarts", mutation{"restarted_leader_ignores_silences", "replication", "handleReport",
-		`l.extendSilences(received.Silences)`, ``}},
-	{"TestOutdatedSilenceDemotesNobody", mutation{"outdated_silence_is_kept", "replication", "recordSilences",
+	{"TestUnresponsivenessIsCountedAcrossLeadersAndRestarts", mutation{"restarted_leader_ignores_silences", "replication", "handleReport",
+		`l.extendUnresponsivePeriods(received.UnresponsivePeriods)`, ``}},
+	{"TestOutdatedUnresponsivenessDemotesNobody", mutation{"outdated_silence_is_kept", "replication", "recordUnresponsivePeriods",
 		`&& !received.IsExact`, ``}},
 	{"TestDepartingNodeCompletesMajorityOnItsReturn", mutation{"departing_node_is_demoted_at_once", "replication", "mustDemote",
 		`isDeparting && !f.peer.hasExited`, `isDeparting`}},

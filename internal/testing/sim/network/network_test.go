@@ -58,7 +58,7 @@ func TestKilledProcessDeliversSentFramesInOrderAndResets(t *testing.T) {
 	assert.Empty(t, server.events)
 }
 
-func TestPoweredOffHostIsSilentUntilItReturns(t *testing.T) {
+func TestPoweredOffHostIsUnresponsiveUntilItReturns(t *testing.T) {
 	client, server, advanceTime := connectPeers(t)
 	server.host.IsPoweredOff = true
 	server.process.Kill()

@@ -19,8 +19,8 @@ type Period struct {
 	Bases   int    `json:"bases"`
 }
 
-// Survey describes the archive of one instance.
-type Survey struct {
+// Inventory describes the archive of one instance.
+type Inventory struct {
 	Instance string `json:"instance"`
 	// Periods is in order of the histories and their commits.
 	Periods []Period `json:"periods"`
@@ -31,9 +31,9 @@ type Survey struct {
 	Problems []string `json:"problems"`
 }
 
-// surveyor makes one Survey.
-type surveyor struct {
-	Survey
+// inventoryBuilder makes one Inventory.
+type inventoryBuilder struct {
+	Inventory
 	reader *Reader
 	client instanceClient
 	// verify is nil unless objects are read. It gets the size of each.
@@ -42,26 +42,26 @@ type surveyor struct {
 	unverified []Object
 }
 
-// SurveyInstance lists the archive of instance. Unless noteVerified is nil, it also reads and verifies each object, and passes its size.
-func (r *Reader) SurveyInstance(ctx context.Context, instance string, noteVerified func(byteCount int64)) (Survey, error) {
-	s := &surveyor{reader: r, client: r.client.selectInstance(r.servicePrefix, instance), verify: noteVerified}
-	s.Survey = Survey{Instance: instance, Periods: []Period{}, Problems: []string{}}
+// BuildInventory lists the archive of instance. Unless noteVerified is nil, it also reads and verifies each object, and passes its size.
+func (r *Reader) BuildInventory(ctx context.Context, instance string, noteVerified func(byteCount int64)) (Inventory, error) {
+	s := &inventoryBuilder{reader: r, client: r.client.selectInstance(r.servicePrefix, instance), verify: noteVerified}
+	s.Inventory = Inventory{Instance: instance, Periods: []Period{}, Problems: []string{}}
 	bases, err := s.client.listBases(ctx)
 	if err != nil {
-		return s.Survey, err
+		return s.Inventory, err
 	}
 	for len(bases) > 0 {
 		count := 1
 		for count < len(bases) && bases[count].history == bases[0].history {
 			count++
 		}
-		if err := s.surveyHistory(ctx, bases[:count]); err != nil {
-			return s.Survey, err
+		if err := s.addHistory(ctx, bases[:count]); err != nil {
+			return s.Inventory, err
 		}
 		bases = bases[count:]
 	}
 	if err := s.verifyObjects(ctx); err != nil {
-		return s.Survey, err
+		return s.Inventory, err
 	}
 	_, err = r.PlanRestore(ctx, Target{Instance: instance})
 	if len(s.Problems) == 0 {
@@ -69,11 +69,11 @@ func (r *Reader) SurveyInstance(ctx context.Context, instance string, noteVerifi
 	} else if base.GetCode(err) == base.CodeCorrupt {
 		err = nil
 	}
-	return s.Survey, err
+	return s.Inventory, err
 }
 
 // noteProblem records an error with CodeCorrupt, and returns any other.
-func (s *surveyor) noteProblem(err error) error {
+func (s *inventoryBuilder) noteProblem(err error) error {
 	if base.GetCode(err) != base.CodeCorrupt {
 		return err
 	}
@@ -81,7 +81,7 @@ func (s *surveyor) noteProblem(err error) error {
 	return nil
 }
 
-func (s *surveyor) surveyHistory(ctx context.Context, bases []baseName) error {
+func (s *inventoryBuilder) addHistory(ctx context.Context, bases []baseName) error {
 	var complete []baseName
 	for _, b := range bases {
 		if err := s.checkParts(ctx, b); err == nil {
@@ -115,7 +115,7 @@ func (s *surveyor) surveyHistory(ctx context.Context, bases []baseName) error {
 }
 
 // checkBreak records a problem if next belongs to the chain that has the index last, as opposed to one after a gap.
-func (s *surveyor) checkBreak(ctx context.Context, last uint64, next segmentName) error {
+func (s *inventoryBuilder) checkBreak(ctx context.Context, last uint64, next segmentName) error {
 	content, err := s.client.getSegment(ctx, next)
 	if err == nil && content.origin < next.after {
 		s.Problems = append(s.Problems, fmt.Sprintf("the commits of history %d from index %d to %d are missing", next.history.ordinal, last+1, next.after))
@@ -123,7 +123,7 @@ func (s *surveyor) checkBreak(ctx context.Context, last uint64, next segmentName
 	return s.noteProblem(err)
 }
 
-func (s *surveyor) addPeriod(run segmentName, bases []baseName) {
+func (s *inventoryBuilder) addPeriod(run segmentName, bases []baseName) {
 	bases = slices.DeleteFunc(slices.Clone(bases), func(b baseName) bool { return b.start < run.after || b.end > run.last })
 	if len(bases) == 0 {
 		return
@@ -135,7 +135,7 @@ func (s *surveyor) addPeriod(run segmentName, bases []baseName) {
 }
 
 // checkParts fails with CodeCorrupt unless each part of b is listed.
-func (s *surveyor) checkParts(ctx context.Context, b baseName) error {
+func (s *inventoryBuilder) checkParts(ctx context.Context, b baseName) error {
 	loaded, err := s.client.getManifest(ctx, b)
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func (s *surveyor) checkParts(ctx context.Context, b baseName) error {
 	return nil
 }
 
-func (s *surveyor) addObject(ctx context.Context, object Object) error {
+func (s *inventoryBuilder) addObject(ctx context.Context, object Object) error {
 	if s.Objects, s.Bytes = s.Objects+1, s.Bytes+object.Size; s.verify == nil {
 		return nil
 	}
@@ -165,7 +165,7 @@ func (s *surveyor) addObject(ctx context.Context, object Object) error {
 	return s.verifyObjects(ctx)
 }
 
-func (s *surveyor) verifyObjects(ctx context.Context) error {
+func (s *inventoryBuilder) verifyObjects(ctx context.Context) error {
 	objects := s.unverified
 	s.unverified = nil
 	var mutex sync.Mutex
