@@ -27,3 +27,7 @@ With the next features a run took 14 min 19 s and 326 core-minutes. After 10 min
 | **One process for each race test** of the CLI, `integration` and `callkernelhttp` | Chosen. Their tests wait for product timeouts, and shared the allocator's mutex |
 | `GOGC=300` for the idle steps | Not tried. The simulator's heap grows without bound from 400 on |
 | Fewer simulated hours in the longest test of `callkerneltest` | Rejected, since that changes its workload. A seed takes 10 s without the race detector, half of it in the nodes' reconcilers |
+
+The next run had further features, 56 more scripts and a cold build cache. It took 13 min 48 s and 381 core-minutes, but two failures skipped most race tests in real time.
+That is 86% of the cores' time, so mainly less work shortens it: the mutations took 104 core-minutes, the scenarios 78, the scripts with their builds 51, and the race tests of
+the simulator and `callkerneltest` 74. A lane now continues after a failed step, and the race tests and mutations no longer repeat `go vet`.

@@ -59,6 +59,14 @@ tests each, some under the race detector. Most runs also had pauses of the proce
 | `TestDeletedArchiveGetsAnotherBase` | By reading: the deletion fell between the parts of a base and its manifest. The node looks only for the manifest | The test waits until no base is due. Such a base stays broken until the next one, and `archive --verify` is the check for it |
 | `operator/rolling-upgrade` | Its pauses got a node reported as slow. A busy host extends that hold to 10 minutes, and CI's host is always busy | It accepts that one report, which is **looser.** Every instance must still be healthy |
 | `TestOutdatedUnresponsivenessDemotesNobody` | On 10 of 40 seeds, the node that it killed was the leader. No successor knows that node's exact silence, so the outdated one demotes it after 10 s instead of 60 | It kills a follower. The early demotion is safe, and unchanged |
+| `TestPageShowsNodesReplicasAndFailover` | The instance moved while the page loaded, so the test stopped a follower | It finds the leader afterwards |
+| `TestPeerThatMissedTheRecoveryOfAnEmptyDatabaseFencesItAgain` | A peer had 1 s to answer | The recovery waits for it |
+| `TestPairGainsThirdNodeInColdStart` | Its cleanup began before the third node voted, which `Shutdown` rightly reports | It requires that vote. The cleanups in `apitest` and `archive` accept `ErrReplicasNeeded`, which is **looser** |
+| `TestOperatorQueryStartsRepairOfDamagedReplica` | It damaged a page that the query did not read from the file, probably after a blocked checkpoint, and then waited for ever | It waits for a complete checkpoint: 0 failures in 24 runs under the race detector, against 4 in 19 |
+| `TestRecoveryNamesPeriodOfExpiredCallThatWasOpenInBackup` | [A bug](bugs/recovery-beside-log-waits-for-leader.md) | Fixed |
 | `TestOlderSchemaVersionNeverRunsMigratedInstance` | Repeated pauses of up to 2.5 s got the only node that had not restarted reported as slow | **Open,** like any test that expects a placement |
 | `TestBackupRefusesEmptyUnconfirmedDatabase` | `Open` returns after 2 s on a frozen disk, and the fence follows | **Open** for each test that expects a fence from `Open` |
 | `TestPageStaysLiveWhileInstanceHangs` | A dozen browsers on one core used up its 90 s | Unchanged |
+
+Load also hides races. The pair's test never failed in that loop, but did in 4 of 9 runs alone. So 894 tests then ran in a process each, the short ones nine times, and no other failed.
+That was without the race detector. The recovery's bug and the damaged page showed only with it, in a process of their own.
