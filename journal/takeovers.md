@@ -132,6 +132,8 @@ For 3 s after a group loses its leader, the other writers of its congested nodes
 | The same, only if the step has left work | 3.3; 2.5 s | Flow control keeps the backlog at the callers, so few steps do |
 | **16 times the step without its commit** | 1.9; 1.9 s | Kept. A writer that uses little CPU time hardly waits |
 
+One run of the whole scenario at f93171b0 took 1.8 s for the slowest of its three kills.
+
 ## After an outage of a whole service
 
 On 100 one-core hosts, the 15 nodes of `customs` came back within 6 s of each other. Nine instances were elected on other nodes than their own, up to three on one, and most returned only after 30 s.
