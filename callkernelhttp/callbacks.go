@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"path"
 	"reflect"
@@ -61,11 +62,14 @@ func NewCallbackHandler[T any](node *callkernel.Node, callback *callkernel.Callb
 	})
 }
 
-// decodeForeignBody is decodeBody with the rules of encoding/json. A type without content also takes an empty body.
+// decodeForeignBody is decodeBody with the rules of encoding/json. Only a type without content takes an empty body or null.
 func decodeForeignBody[T any](ctx context.Context, body *requestBody) (value T, _ error) {
 	text, goType := bytes.TrimSpace(bytes.TrimPrefix(body.text, []byte("\uFEFF"))), reflect.TypeFor[T]()
-	if len(text) == 0 && goType.Size() == 0 {
+	switch isNull := string(text) == "null"; {
+	case (isNull || len(text) == 0) && goType.Size() == 0:
 		return value, nil
+	case isNull: // It would complete the callback for good, with the zero value.
+		return value, newBodyTypeError(errors.New("it is null"))
 	}
 	text = jsoncodec.ApplyDeclaredChanges(text, goType)
 	footprint, _ := jsoncodec.EstimateFootprint(text, goType)

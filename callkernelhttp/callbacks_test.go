@@ -63,7 +63,7 @@ func TestWebhookGetsADistinctAnswerAtAnyNode(t *testing.T) {
 	for _, wrong := range []string{"/callbacks/", path[:len(path)-1], path[:len(path)-1] + "0", strings.Replace(path, "booking", "other", 1)} {
 		require.Contains(t, d.sendRequest(http.StatusNotFound, "POST", wrong, "", `{}`), "unknown_callback")
 	}
-	for _, body := range []string{"", `{"truck": 1}`, `{} {}`, "truck=t1"} {
+	for _, body := range []string{"", "null", `{"truck": 1}`, `{} {}`, "truck=t1"} {
 		require.Contains(t, d.sendRequest(http.StatusBadRequest, "POST", path, "", body), "invalid_payload")
 	}
 	d.sendRequest(http.StatusRequestEntityTooLarge, "POST", path, "", `{"truck": "`+strings.Repeat("x", 1<<16)+`"}`)
