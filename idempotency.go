@@ -102,8 +102,8 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 	if !isConflict {
 		return id, err
 	}
-	// A summary of database format 6 has one hash of all fields. A mismatch proves nothing, since the type may have lost a field. Nor does
-	// a match if an embedded pointer is nil.
+	// A purged call, and a summary of database format 6, has one hash of all fields. A mismatch proves nothing, since the type may have
+	// lost a field. Nor does a match if an embedded pointer is nil.
 	lacksFieldHashes := isJSON && len(conflict.FirstPayload)+len(conflict.FirstFieldHashes) == 0 && jsoncodec.HasFields(request)
 	if fingerprint != 0 && (!lacksFieldHashes || !jsoncodec.HasNilEmbedding(request)) {
 		former := jsoncodec.ListFormerFingerprints(request)
@@ -123,8 +123,8 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		}
 	}
 	if lacksFieldHashes && errors.Is(err, ErrIdempotencyConflict) {
-		return id, base.Errorf(CodeCommitUnknown, "%s, or the same request in another form: an earlier release has kept too little of it to compare; "+
-			"read the result of that call, and use a new key only for another request", conflict.Message)
+		return id, base.Errorf(CodeCommitUnknown, "%s, or the same request in another form: a purge or an earlier release has kept too little "+
+			"of it to compare; read the result of that call, and use a new key only for another request", conflict.Message)
 	}
 	return id, err
 }

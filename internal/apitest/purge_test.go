@@ -141,6 +141,26 @@ func TestPurgedCallKeepsItsIdempotencyKey(t *testing.T) {
 	}
 }
 
+// The hashes of single fields would reveal their values, so a purged call cannot tell another request from one whose type has lost a field.
+func TestPurgedCallIsIncomparableWithAnotherStructRequest(t *testing.T) {
+	type customer struct{ Name string }
+	method := callkernel.NewMethod[customer, string]("payments", "greet", callkernel.WithOptionalRoutingKey())
+	_, caller, callee := newPair(t)
+	startNode(callee, func(k *callkernel.Kernel) {
+		method.HandleTx(k, func(context.Context, *callkernel.Tx, customer) (string, error) { return "", nil })
+	})
+	startNode(caller)
+	key := callkernel.WithIdempotencyKey("key")
+	id := kerneltest.Call(caller, method, customer{"ada"}, adaLabel, key)
+	caller.WaitForState(id, callkernel.StateDone)
+	require.Len(t, purgeLevels(t, callkernel.PurgeRequest{Labels: adaLabels}, caller, callee).Calls, 1)
+
+	require.Equal(t, id, kerneltest.Call(caller, method, customer{"ada"}, key))
+	_, err := kerneltest.TryCall(caller, method, customer{"bob"}, key)
+	require.ErrorIs(t, err, callkernel.ErrCommitUnknown)
+	require.ErrorContains(t, err, "a purge")
+}
+
 // failAfterChild makes charge fail after a child with options.
 func failAfterChild(gate *latch, options ...callkernel.CallOption) registration {
 	return handleLong(charge, func(ctx context.Context, run *callkernel.Run, request int) error {
