@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/adminapi"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -36,7 +38,7 @@ func startStuckPayout(t *testing.T) (*deployment, callkernel.CallID) {
 	d.web, d.payments = d.Nodes[0], d.Nodes[1]
 	d.payments.Register = func(k *callkernel.Kernel) {
 		d.registerHandlers(k)
-		payoutMethod.Handle(k, handlePayout)
+		payoutMethod.Handle(k, handlePayout, callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxBackoff: 50 * time.Millisecond}))
 	}
 	d.Start()
 	id := kerneltest.Call(d.web, payoutMethod, "")
@@ -94,6 +96,7 @@ func TestTerminateReportsWhatStands(t *testing.T) {
 	t.Parallel()
 	d, id := startStuckPayout(t)
 	assert.Contains(t, d.runCLI(0, "calls", "show", id.String()).stdout, "Only 'callkernel terminate' does.")
+	d.waitForOutput("retried until it succeeds or is terminated", "calls", "show", id.String())
 	assert.Contains(t, d.runCLI(exitUsage, "terminate", id.String()).stderr, "needs --dry-run")
 	assert.Contains(t, d.runCLI(0, "terminate", id.String(), "--dry-run").stdout, "any outside work of these steps stands: debit")
 	unsent := kerneltest.Call(d.web, payoutMethod, "", callkernel.WithDelay(1<<60))
@@ -109,6 +112,33 @@ func TestTerminateReportsWhatStands(t *testing.T) {
 	done := kerneltest.Call(d.web, chargeMethod, "ok")
 	d.web.WaitForState(done, callkernel.StateDone)
 	assert.Contains(t, d.runCLI(0, "terminate", done.String(), "--yes").stdout, "already_finished, done")
+}
+
+// finishingInspector has a bound call that finishes, and whose run is gone, between the first lookup of the call and that of its run.
+type finishingInspector struct {
+	adminapi.Inspector
+
+	isFinished bool
+}
+
+func (i *finishingInspector) FindRecord(_ context.Context, lookup adminapi.Lookup) (adminapi.Record, error) {
+	if lookup.Run {
+		i.isFinished = true
+		return adminapi.Record{}, base.Errorf(base.CodeUnknownCall, "no run has the call id %s", lookup.CallID)
+	}
+	call := adminapi.Record{CallID: lookup.CallID, State: base.StateRunning, Bound: true, Peer: "payments-1", Waiting: "waits for the result"}
+	if i.isFinished {
+		call.State, call.Waiting = base.StateDone, ""
+	}
+	return call, nil
+}
+
+func TestTerminateReportsACallThatFinishesDuringItsLookup(t *testing.T) {
+	t.Parallel()
+	fleet := adminapi.Fleet{{Name: "payments-1", Inspector: &finishingInspector{}}}
+	var result termination
+	require.NoError(t, result.findRun(t.Context(), &session{selected: fleet, known: fleet}))
+	assert.Equal(t, base.StateDone, result.State)
 }
 
 func TestErrorCodeFiltersListAndRedrive(t *testing.T) {

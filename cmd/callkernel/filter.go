@@ -46,13 +46,15 @@ func (f *filterFlags) registerConditionFlags(command *cobra.Command) {
 	flags.StringVar(&f.filter.Search, "search", "", "select calls with a key or any label that equals `VALUE`")
 }
 
-// buildFilter selects timers only by their name or as in doubt, since they are old and open by design.
 // parseLabels returns nil for no arguments of --label.
 func parseLabels(arguments []string) (labels map[string]string, _ error) {
 	for _, argument := range arguments {
 		name, value, hasValue := strings.Cut(argument, "=")
-		if _, isRepeated := labels[name]; !hasValue || isRepeated {
-			return nil, newExitError(exitUsage, "--label %q is not NAME=VALUE with a name of its own", argument)
+		if !hasValue {
+			return nil, newExitError(exitUsage, "--label %q is not NAME=VALUE", argument)
+		}
+		if _, isRepeated := labels[name]; isRepeated {
+			return nil, newExitError(exitUsage, "--label NAME=VALUE repeats the name %q, but a call has one value per label; use one command per value", name)
 		}
 		if labels == nil {
 			labels = map[string]string{}
@@ -62,6 +64,7 @@ func parseLabels(arguments []string) (labels map[string]string, _ error) {
 	return labels, nil
 }
 
+// buildFilter selects timers only by their name or as in doubt, since they are old and open by design.
 func (f *filterFlags) buildFilter(c *cli) (adminapi.Filter, error) {
 	filter := f.filter
 	filter.ErrorCodes, filter.ExcludedErrorCodes = parseCodes(f.errorCodes), parseCodes(f.excludedErrorCodes)

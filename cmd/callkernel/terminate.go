@@ -105,7 +105,12 @@ func visitTerminations(results []termination, visit func(*termination) error) er
 }
 
 func (t *termination) findRun(ctx context.Context, s *session) (err error) {
-	if t.trace, err = s.known.TraceCall(ctx, s.selected, t.CallID, false); err != nil {
+	t.trace, err = s.known.TraceCall(ctx, s.selected, t.CallID, false)
+	if err == nil && t.trace.Callee == nil && !t.trace.State.IsFinal() && !t.trace.IsCalleeUnknown() {
+		// The run may have finished after the call was read. Once its result is acknowledged, only the caller's new record leads to it.
+		t.trace, err = s.known.TraceCall(ctx, s.selected, t.CallID, false)
+	}
+	if err != nil {
 		return err
 	}
 	call, run := t.trace.Caller, t.trace.Callee
