@@ -5,10 +5,9 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
-
-	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 )
 
 // This file answers the record queries of a peer that recovers.
