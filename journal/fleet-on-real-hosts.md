@@ -51,3 +51,8 @@ The same 100 one-core hosts answer it with one run with faults, and its floor.
 
 Without faults, the p99 is 1.43 times the floor's. With them, 2.5% of the calls took over 2 s, so the changes showed no gain on these slower hosts. The backlog of `customs` took 55 s to drain instead of 38,
 and the other instances on its hosts fell behind too. With 11% of a core idle, a host works off 30 s of missed calls of one of its six instances in about 35 s, by estimate, unless the calls become cheaper.
+
+## Fourth question
+
+One defective host decided the lost zone's figure, so it says little about the target of 3 s. What does a lost zone cost on 100 two-core hosts that each pass a short test of their speed first?
+Callers also search less since that run. It needs the same cluster and the same run of 130 s.
