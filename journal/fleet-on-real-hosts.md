@@ -56,3 +56,21 @@ and the other instances on its hosts fell behind too. With 11% of a core idle, a
 
 One defective host decided the lost zone's figure, so it says little about the target of 3 s. What does a lost zone cost on 100 two-core hosts that each pass a short test of their speed first?
 Callers also search less since that run. It needs the same cluster and the same run of 130 s.
+
+## Fourth result
+
+The test started 1,200 processes and synced 800 blocks on each host, in a median of 1.4 s. Four hosts took over 4.5 s. The two of them outside the lost zone were replaced.
+f5f45707 then had 0 violations and 0 unfinished calls, a p99 of 1.7 s, no snapshot, and 211 moves for 200 failovers.
+
+| Seconds after the fault | Opened | First result | Waiting calls served |
+|---|---|---|---|
+| Median; slowest of 200 instances | 2.2; 4.8 | 2.9; 5.1 | 5.5 for the slowest |
+| Before standby links, on other hosts | 1.6; 4.7 | 2.6; 6.1 | 4.0; 10.8 |
+
+The time from the opening to the last waiting call has shrunk from seconds to under one for the slowest, so what remains of the miss is the detection: up to 0.8 s until the partition had reached
+every host, and an election timeout that grows with a follower's delays. A shorter timeout on these hosts would depose leaders that are only starved. It was not tried here.
+
+## Why 1,000 hosts were not used
+
+That run is meant to follow once 100 hosts meet their targets, and they miss two: the p99 with faults, and the lost zone. It would take about 600 core-hours.
+Before it, replace hosts with missing links, since `init` needs a direct link to every node, and start the nodes 150 s before the load.
