@@ -67,8 +67,8 @@ f5f45707 then had 0 violations and 0 unfinished calls, a p99 of 1.7 s, no snapsh
 | Median; slowest of 200 instances | 2.2; 4.8 | 2.9; 5.1 | 5.5 for the slowest |
 | Before standby links, on other hosts | 1.6; 4.7 | 2.6; 6.1 | 4.0; 10.8 |
 
-The time from the opening to the last waiting call has shrunk from seconds to under one for the slowest, so what remains of the miss is the detection: up to 0.8 s until the partition had reached
-every host, and an election timeout that grows with a follower's delays. A shorter timeout on these hosts would depose leaders that are only starved. It was not tried here.
+The slowest instance of each host needed 3.0 to 5.5 s. More than half of that passes before the opening: up to 0.8 s until the partition had reached every host, and then the election timeout,
+which grows with a follower's delays. A shorter timeout would depose leaders that are only starved. It was not tried here.
 
 ## Why 1,000 hosts were not used
 
