@@ -71,7 +71,7 @@ func TestFullRunFailsIfRequiredCounterStaysZero(t *testing.T) {
 func TestEachRunOfCIFailsWithoutCoverage(t *testing.T) {
 	script, err := os.ReadFile("../../../.ci/run")
 	require.NoError(t, err)
-	runs := regexp.MustCompile(`run_step bin/testbed sim (?:--scenario (\S+) )?--seeds (\d+)`).FindAllStringSubmatch(string(script), -1)
+	runs := regexp.MustCompile(`run_independent_step bin/testbed sim (?:--scenario (\S+) )?--seeds (\d+)`).FindAllStringSubmatch(string(script), -1)
 	require.NotEmpty(t, runs)
 	for _, run := range runs {
 		scenario, err := GetScenario(cmp.Or(run[1], DefaultScenario))

@@ -18,6 +18,8 @@ EXPECTED = {
     "permanent-child": ("failed", ["account"]),
     "permanent-hold": ("redrive_refused", ["confirmation"]),
 }
+# The step whose plain error the handler of each shape returns during the outage.
+RETURNED_STEPS = {"plain-returned": "card", "plain-handled": "dock", "plain-wrapped": "card", "plain-alert": "card"}
 
 
 def list_effects(booking):
@@ -78,8 +80,9 @@ def execute_case(cluster):
             call_id = cluster.redrive_call(call_id)
         actual[booking] = (get_outcome(cluster, call_id), list_effects(booking))
         # If b445def9 stops between saving an error and erasing it, the error is final. A run that returns it is suspended.
-        if FINAL_ERROR in cluster.get_status(call_id)["error"] and booking.split("-", 1)[1] in ("plain-returned", "plain-wrapped", "plain-alert"):
-            expected[booking] = ("suspended", [effect for effect in expected[booking][1] if effect != "card"])
+        step = RETURNED_STEPS.get(booking.split("-", 1)[1])
+        if step and f'step "{step}" {FINAL_ERROR}' in cluster.get_status(call_id)["error"]:
+            expected[booking] = ("suspended", [effect for effect in expected[booking][1] if effect != step])
     if FINAL_ERROR in cluster.get_status(call_ids["old-plain-alert"])["error"]:
         return expected, actual
 
