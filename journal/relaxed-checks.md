@@ -826,3 +826,13 @@ A model reviewer, who had written none of them, read every changed test, script 
 
 The same reviewer read purge, terminate, callbacks, `callkernelpg`, the restore's first commits, the pruning of removed instances, the log's rotation and erasure, the page cache and the partial
 membership records. It found no way to lose data there, and wrote no test for them. [Erasure](erasure.md#review) and [child batches](child-batches.md) have what it did test.
+
+## The script of runs of b445def9 in 441216e7
+
+The model tester `tester`, which did not write the change, read it with the log of the failed run, and did not run it.
+
+| Change | Verdict |
+|---|---|
+| `runs-of-b445def9-charge-once` accepts a suspended `plain-handled` run | Looser for that shape, and right. It needs the message that an earlier release has saved the error of `dock`, and exactly the effect `account`, so a second charge still fails. Like the three other shapes, it trusts that message: a release that wrongly blamed b445def9 would pass |
+| The exemption of the three other shapes | Stricter. The message must now name the step `card` |
+| `TestEachRunOfCIFailsWithoutCoverage` matches `run_independent_step` | As strict. Every scenario that `.ci/run` lists has that prefix |
