@@ -75,6 +75,9 @@ A service of 64 small instances on three nodes, in one process, took 0.5 s for `
 The medians are 1,022 and 1,070, but the runs without the archive differ by a factor of 2.9, so **they neither show nor refute a cost of 10%**. The CPU time per call is the same within 1%.
 The p99 at that rate was higher with the archive in each pair. In the quietest pair, 5 ms more of it cost 41% of the capacity, because the p99 rises slowly with the rate near 50 ms. The lag was at most 1.18 s.
 
+Three more pairs at 95e9c9c8 had a quiet host, with waits of about 0.1 s: 2,259; 2,047; 1,762 calls/s per core without the archive, and 2,042; 2,102; 2,093 with it. The worst pair lost 9.6%.
+The p99 at the highest rate was again higher in each pair, by 1 to 16 ms, and the peak RSS by 8 to 25 MiB. [The manual](../docs/performance.md#archive) has the table.
+
 **Restores.** The first 8 MiB of commits are now applied to the parts in memory, which saves two reads and a second synced write of each of their pages. Later commits cost what they did.
 On three shared cores, 3 GB with 30,000 updates took 12.0, 7.5 and 4.2 s before, and 8.4, 3.2 and 3.2 s after; with 100 updates, 8.9, 2.7 and 2.9 s. On the idle machine, 10 GB with 100,000 updates
 took 8.8, 7.0 and 6.8 s against 45.8, 8.6 and 7.1 s for the copy: **a ratio of 1.24, in 163 MiB**. The former code was not run again there.
