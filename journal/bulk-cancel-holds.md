@@ -28,7 +28,7 @@ A pause of a method or service fits as another selector in `record.Hold.Selects`
 
 ## Wrong guesses
 
-- The first version refused whenever an instance did not answer a filter's search. `operator/repeated-cancel-stops-refund` showed the usual incident: the callee is down, and the operator cancels a booking.
+- The first version refused whenever an instance did not answer a filter's search. `cancels/repeated-cancel-stops-refund` showed the usual incident: the callee is down, and the operator cancels a booking.
   The second refused only if a selected call was made by a handler that is not selected. A model tester then gave a handler of a silent caller the cancel of a call to which no record linked it.
   So the command also asks the callees for open runs of each silent instance.
 - Held runs leave the callee's queue, so a backlog seemed certain to flow into its memory. Calls keep their credit until they start: of 100,000 calls, at most 1,089 were bound at their cancel, against 129 before.

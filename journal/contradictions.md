@@ -4,7 +4,7 @@ A model tester listed 16 places in which the documents of 0579392 disagreed. The
 
 | Subject | What the library does | Evidence |
 |---|---|---|
-| `OnAbort` | It can run beside a deposed leader's attempt | The reproduction `history/known-abort-before-attempt-ends` |
+| `OnAbort` | It can run beside a deposed leader's attempt | The reproduction `calls/known-abort-before-attempt-ends` |
 | A removed node's disk | It can be deleted after nil from `Shutdown`. The code was fixed to keep this stronger statement | `TestShutdownOfDiscoveredVoterReportsItsDiskAsNeeded` |
 | `ShutdownForRestart` | A spare can get copies once the node has stopped voting | Run with four nodes from DNS: 60.3 s after the call, the node had stopped voting and the spare voted |
 | The duration of `Shutdown` | It ends after 5 minutes in which none of its replicas has become dispensable | Run: `ErrReplicasNeeded` after 300.2 s with a spare whose disk was full, and after 300.1 s with one whose [snapshot kept restarting](bugs/snapshot-restarts-on-slow-link.md). By `waitForReplicas`, a single copy that advances for over 5 minutes ends the wait too; that was not run |

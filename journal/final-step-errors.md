@@ -66,7 +66,7 @@ No stored field is new, so both releases can run an instance in turn.
 - A fallback outside steps after an erased error left no record. Neither release can know of it. Suspending at every erased error was rejected: each ordinary retry leaves one,
   so each such run, and each re-drive of an old failure, would wait for a deploy with a declaration. b445def9 itself repeats that step after its backoff, so the suspension would rarely prevent a charge.
 
-`replays/runs-of-b445def9-charge-once` runs nine handlers under each release, and moves their instance from b445def9 to this release, back, and forward again.
+`upgrades/runs-of-b445def9-charge-once` runs nine handlers under each release, and moves their instance from b445def9 to this release, back, and forward again.
 
 ## Cost
 

@@ -57,7 +57,7 @@ tests each, some under the race detector. Most runs also had pauses of the proce
 | `TestCallWithoutKeyAvoidsInstanceWhoseHandlerFailsQuickly` | One slow sync of the healthy callee diverts calls, as it should | It uses simulated time, with the same bound |
 | `TestStatusReportsChildThatKeepsFailingUntilItIsRepaired` | During a slow commit, `status` shows only that the instance waits | It waits for each output |
 | `TestDeletedArchiveGetsAnotherBase` | By reading: the deletion fell between the parts of a base and its manifest. The node looks only for the manifest | The test waits until no base is due. Such a base stays broken until the next one, and `archive --verify` is the check for it |
-| `operator/rolling-upgrade` | Its pauses got a node reported as slow. A busy host extends that hold to 10 minutes, and CI's host is always busy | It accepts that one report, which is **looser.** Every instance must still be healthy |
+| `upgrades/rolling-upgrade` | Its pauses got a node reported as slow. A busy host extends that hold to 10 minutes, and CI's host is always busy | It accepts that one report, which is **looser.** Every instance must still be healthy |
 | `TestOutdatedUnresponsivenessDemotesNobody` | On 10 of 40 seeds, the node that it killed was the leader. No successor knows that node's exact silence, so the outdated one demotes it after 10 s instead of 60 | It kills a follower. The early demotion is safe, and unchanged |
 | `TestPageShowsNodesReplicasAndFailover` | The instance moved while the page loaded, so the test stopped a follower | It finds the leader afterwards |
 | `TestPeerThatMissedTheRecoveryOfAnEmptyDatabaseFencesItAgain` | A peer had 1 s to answer | The recovery waits for it |

@@ -1,6 +1,6 @@
 # Late changes to the checks of the identity and replay rules
 
-A model reviewer read the changes that the first reviewers and testers had made, without running them. It did not read `testdata/bugs/shards`, most scripts after `sectors`, the audit or the testbed.
+A model reviewer read the changes that the first reviewers and testers had made, without running them. It did not read the scripts of shard moves, most of the later scripts, the audit or the testbed.
 
 | Change | Verdict |
 |---|---|

@@ -40,7 +40,7 @@ Only b445def9 runs beside this release. Older services stop all their nodes for 
 
 | Run | Result |
 |---|---|
-| `operator/rolling-upgrade`: 7 processes of b445def9 under load, kills and pauses, services in random order, with a single copy and three rollbacks | No violation |
+| `upgrades/rolling-upgrade`: 7 processes of b445def9 under load, kills and pauses, services in random order, with a single copy and three rollbacks | No violation |
 | Audit with `--upgrade-from b445def9`: 163,498 calls and timers, with power loss, partitions and full disks | No violation of 76 promises |
 | Testbed `upgrade` and `upgrade-replicated` from b445def9, the latter with 43,055 calls | No violation. Its slowest failover took 1.33 s |
 | The API tests and 150 simulator seeds, in a build whose gate never opens and whose codecs panic at a field of format 8 | No panic. That build predates `Meta.IsRemoved` |

@@ -7,8 +7,8 @@ These come from reading the code, unless a row names a script, links a bug or sa
 | `backup` copies an empty, unconfirmed database | [Fixed](bugs/backup-of-unconfirmed-database.md) |
 | A repeated `recover` drops lost effects | [Fixed](bugs/repeated-recover-drops-lost-effect.md) |
 | `resolve` ignores a retired peer's successor | [Fixed](bugs/resolve-ignores-successor-of-retired-peer.md) |
-| Instances that are recovered in turn cannot be recovered again while they run | No longer true: `restores/repeated-recover-lists-resolved-call-as-lost` repeats the recovery of a running instance |
-| A recovery in a second deployment retires the real databases | That deployment now needs `init --force` (`known/init-creates-second-deployment`). Run with that flag: while the original nodes answer, `recover` is refused, also with `--force`, and they keep their rows. While they are down, it succeeds and reports the lost effect, and they are fenced when they return. [Open](bugs/second-deployment-retires-originals.md): no node can tell that from the documented recovery after the loss of every disk |
+| Instances that are recovered in turn cannot be recovered again while they run | No longer true: `recovery/repeated-recover-lists-resolved-call-as-lost` repeats the recovery of a running instance |
+| A recovery in a second deployment retires the real databases | That deployment now needs `init --force` (`membership/init-creates-second-deployment`). Run with that flag: while the original nodes answer, `recover` is refused, also with `--force`, and they keep their rows. While they are down, it succeeds and reports the lost effect, and they are fenced when they return. [Open](bugs/second-deployment-retires-originals.md): no node can tell that from the documented recovery after the loss of every disk |
 | A backup older than `Retention` gets only `unaccounted` periods | Run with a `Retention` of 2 s and 20 lost calls: exit code 1, and one period with `max_calls` 20. The records no longer exist. With the default, the report listed all 20 |
 | A repeated `recover` lists the same `lost_effects`, and extends `unaccounted.until` | Intended: it replaces a lost report, and the period is an upper bound |
 | A repeated `recover` has an empty `recovered` | True. That list asks nothing of the operator |

@@ -505,7 +505,7 @@ An asterisk marks a change that its author had not declared.
 | `TestKeyWithoutClientTakesEffectOnce` imitates b70e4a4 with a label | Same assertions. The input is now an internal marker, and no longer what that release submits |
 | The decoder's fuzz test accepts the reason "has null" | Too broad: any document passed with it. The document must now contain `null` |
 | `kerneltest.Node.Start` forces a node's very first start | Accepted. `Cluster.Start`, every later start and the three tests of the unconfirmed mode do not force |
-| Three tests, two helpers and `known/shard-has-two-owners` force `init` while a listed peer is down | As strict. They need an active database in order to reach what they check, and had one before |
+| Three tests, two helpers and `shards/shard-has-two-owners` force `init` while a listed peer is down | As strict. They need an active database in order to reach what they check, and had one before |
 | `TestDeploymentWithFewFencedInstancesKeepsServing` starts its caller later | As strict. It needs a caller that knows few instances, and now derives an unknown one from the ranking |
 | Three tests in which a substitute confirmed a new database expect a wait | Stricter. The old expectation was the bug |
 | `TestSubmitWaitsUntilNewDatabaseIsConfirmed` has no `instances`; `TestWaitErrorNamesMissingWitness` calls before `Start` | Same assertions, apart from the error's text. A service with `instances` no longer reaches that state |
@@ -520,7 +520,7 @@ An asterisk marks a change that its author had not declared.
 | Five tests and `restoreInPartition` force a rolled-back database | As strict. They need it to run undetected, as it did before |
 | `TestFirstLinkToAnotherDeploymentCarriesNoCall` gets its addresses from `LookupHost` | Equivalent |
 | `TestSurvivingEffectsBelongToOnePath` accepts a suspension after a re-drive has reached a `carrierNode` | Accepted. That node is new, its result really changes, and the effects are still checked |
-| \* `known/stalled-handshakes-block-peers` forces `init`, and ignores an error of a submission | As strict. Every call must still arrive within 10 s |
+| \* `calls/stalled-handshakes-block-peers` forces `init`, and ignores an error of a submission | As strict. Every call must still arrive within 10 s |
 | \* `TestBodyThatItsTypeCannotHoldIsRefused` lost the accepted inputs `2.50e7` and `null` for a number | The first is restored. The second is now refused on purpose |
 | \* `TestTimeArgumentComparesWithEveryStoredLayout` no longer requires that a scanned time equals its own row | **Looser.** That part of the fix was reverted, and [remains open](bugs/time-equality-misses-current-timestamp.md) |
 | `empty-hook-makes-redrive-charge-twice` returns `ErrEffectKept` from its hook | Same assertion, and it follows the new advice as it did the old. A hook that undoes nothing and returns nil still makes a re-drive charge twice |
@@ -553,7 +553,7 @@ The checks that had been loosened up to 0579392 were tried again. One hid a bug:
 | The exemptions of `lost-disks` (68b0837 and later) | Kept, and not run again. They are the limit of G8 |
 
 Three later changes were also reviewed by a model that had not written them. `TestNodeThatCannotReadTheFormatStopsTheRollout` now waits for each
-node's report, and `restores/wrong-backup-displaces-right-one` accepts a refused start. Both are as strict. `TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck`
+node's report, and `recovery/wrong-backup-displaces-right-one` accepts a refused start. Both are as strict. `TestDestroyedHostsAreReplacedOrLeftOutOfTheCheck`
 waited for a confirmed call before its kill, which avoided a stall. It was restored with the fix of `bugs/first-claim-waits-for-own-node.md`.
 
 These timing and scale checks are still loosened:
@@ -689,9 +689,9 @@ Afterwards, and without a second reader, `TestWaitAndCancelEndWithRemovalOfInsta
 |---|---|
 | The four checks of 71ddb16c are restored | As strict as before it. The bugs that its refusal had closed are known issues again |
 | `TestExpiredCompensationIsReportedAndRedriven` (judged from the diff) | As strict, for a deliberate change. It adds that the filter skips the refund, but requires no notice of that |
-| `sagas/upgrade-refusal-selects-fallback` | Stricter in its result. **Looser** in allowing four re-drives after any failure; three are needed |
-| `remaining/failed-compensation-selects-fallback` | **Looser** in the state, and right: `done` required the fallback. It omits the remedy, which the tester measured: done, with one charge |
-| `files/vacuum-after-crash-stops-only-replica` | **Looser** than the tester's version, and justified: it accepts an outage until `adopt`, since the log can have commits that the file lacks. It does not cover `adopt` of such a file |
+| `upgrades/upgrade-refusal-selects-fallback` | Stricter in its result. **Looser** in allowing four re-drives after any failure; three are needed |
+| `cancels/failed-compensation-selects-fallback` | **Looser** in the state, and right: `done` required the fallback. It omits the remedy, which the tester measured: done, with one charge |
+| `storage/vacuum-after-crash-stops-only-replica` | **Looser** than the tester's version, and justified: it accepts an outage until `adopt`, since the log can have commits that the file lacks. It does not cover `adopt` of such a file |
 
 Afterwards, and without a second reader, `TestCancelPlanKeepsOrderOfIDs` came to expect the unbound call of a method before its bound one, since the former order [was the bug](bugs/cancel-by-ids-starts-waiting-calls.md).
 
@@ -806,7 +806,7 @@ A model reviewer, who had written none of them, read every changed test, script 
 |---|---|
 | `TestOutdatedSilenceDemotesNobody` kills a follower | **Looser.** The former workload failed on 10 of 40 seeds, and no test has it now. A killed leader can be demoted after 10 s instead of 60, which loses nothing |
 | `TestDeletedArchiveGetsAnotherBase` deletes only while no base is due | **Looser.** A base whose parts another program deletes before its manifest is stored stays broken until the next base. Only `archive --verify` finds that |
-| `operator/rolling-upgrade` accepts a node that is reported as slow | **Looser** on placement, since a wrong report passes too. The checks of calls and instances are unchanged |
+| `upgrades/rolling-upgrade` accepts a node that is reported as slow | **Looser** on placement, since a wrong report passes too. The checks of calls and instances are unchanged |
 | The two tests of several hosts start them again with a doubled delay | **Looser.** A start that hangs only sometimes passes, and no load precedes an instance's start. Nothing is repeated after a fault |
 | The cleanups of `apitest` and `archive` accept `ErrReplicasNeeded` | **Looser,** and right for a growing group. They no longer notice a needless refusal |
 | Two tests of dead nodes have a tenth of `TimeoutPerQueueingDelay`; a recovery waits 90 s for its peer; two tests wait for a status or a leader | As strict. Each establishes a premise |

@@ -12,7 +12,7 @@ The verdicts of the first table come from reading the code and its tests.
 
 ## A30 on real processes
 
-One run each of three nodes with one instance, from temporary drivers on the harness of `testdata/bugs/review`. None is kept as a script.
+One run each of three nodes with one instance, from temporary drivers on the harness of the reproductions. None is kept as a script.
 
 | Fault | 0579392 | Now |
 |---|---|---|

@@ -7,4 +7,4 @@
 - **Fix:** The recovery of a backup treats each call that an earlier recovery has left with `RiskOfUnlistedRun` like the call of a replica. That needs no stored field.
 - **Cost:** Such a call can need `--force` although no replica was forced. It needed that before the backup too.
 - **Limit:** If the backup is restored as a single copy, and its first recovery misses the callee again, the repetition does not know that it was a backup.
-- **Tests:** `TestBackupAfterIncompleteRecoveryKeepsPossibleDuplicateInDoubt` and `testdata/bugs/operator/backup-after-incomplete-recovery-charges-twice`. Both were seen failing without the fix.
+- **Tests:** `TestBackupAfterIncompleteRecoveryKeepsPossibleDuplicateInDoubt` and `testdata/bugs/recovery/backup-after-incomplete-recovery-charges-twice`. Both were seen failing without the fix.

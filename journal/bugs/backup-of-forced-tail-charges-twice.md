@@ -7,4 +7,4 @@
   Both are values of existing fields, so the format is the same.
 - **Cost:** The backup of a quarantined, forced replica always needs a recovery.
 - **Limits:** The mark is missing if 0579392 leads the forced instance or takes the backup, and in a backup that is taken during the recovery.
-- **Tests:** `TestBackupOfQuarantinedReplicaRecordsTheForce` and `testdata/bugs/operator/backup-of-forced-tail-charges-twice`. Both were seen failing without the fix.
+- **Tests:** `TestBackupOfQuarantinedReplicaRecordsTheForce` and `testdata/bugs/recovery/backup-of-forced-tail-charges-twice`. Both were seen failing without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** SQLite's recovery ends at the damaged frame, and only `Open` checked what follows.
 - **Fix:** The backup makes that check too, and also refuses a last commit that needs its parity. It ignores damage behind the index of a running writer, and a WAL that changes
   during the check. That costs two further reads of the WAL.
-- **Tests:** `TestBackupDoesNotOmitCommitsAfterWALDamage`, seen failing without the fix, and `testdata/bugs/operator/backup-omits-commits-after-wal-damage`.
+- **Tests:** `TestBackupDoesNotOmitCommitsAfterWALDamage`, seen failing without the fix, and `testdata/bugs/recovery/backup-omits-commits-after-wal-damage`.

@@ -6,4 +6,4 @@
 - **Fix:** The backup makes the comparison of `Open`, without its writes, and fails with the same `corrupt` error. It reads the WAL's size afterwards,
   since a running instance can commit to an empty WAL meanwhile.
 - **Cost:** One more read of the link and of its pages, only if the WAL is empty and the file is not sealed.
-- **Tests:** `TestBackupReportsWALThatWasDeletedAfterCrash`, seen failing without the fix, and `testdata/bugs/remaining/backup-omits-deleted-wal`.
+- **Tests:** `TestBackupReportsWALThatWasDeletedAfterCrash`, seen failing without the fix, and `testdata/bugs/recovery/backup-omits-deleted-wal`.

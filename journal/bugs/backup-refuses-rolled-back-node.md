@@ -7,4 +7,4 @@
 - **Rejected:** Testing `PATH-lock` to tell a running 0579392 from a crashed node. That test could fail the start of a node with `database_locked`.
 - **Replaced:** `backup` no longer copies a stopped replica, and cannot tell one from a replica of 0579392, which [no longer runs beside this release](../mixed-versions.md).
   It refuses both, and names `--allow-stale`. A node of 0579392 is backed up with the command of its own release.
-- **Test:** `testdata/bugs/sectors/backup-refuses-rolled-back-node` asserts that.
+- **Test:** `testdata/bugs/recovery/backup-refuses-rolled-back-node` asserts that.

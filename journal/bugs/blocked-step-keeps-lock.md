@@ -11,4 +11,4 @@
 | Apply the attempt timeout to the step alone, and retry it in place | Not built. It would pass the script, and leave moves, bulk cancels and a timeout just before the step |
 | Fail the call at its first step on another goroutine | Not built. It removes the whole kind, but breaks programs that b445def9 documents, during their rolling upgrade |
 
-**Test:** `testdata/bugs/remaining/blocked-step-keeps-lock`, which is expected to fail.
+**Test:** `testdata/bugs/calls/blocked-step-keeps-lock`, which is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause:** A node cannot tell an omission from a removal, but its error denied the call.
 - **Fix:** A request that waits for such an instance ends with `commit_unknown`.
 - **Limit:** By reading, a new request searches only the listed instances, so during the omission it still gets `unknown_call`, as before 5943fd2f. No fix was attempted.
-- **Tests:** `testdata/bugs/handoff/brief-omission-ends-wait`, and `TestWaitAndCancelEndWithRemovalOfInstance`, which required the former code and now requires this one.
+- **Tests:** `testdata/bugs/shards/brief-omission-ends-wait`, and `TestWaitAndCancelEndWithRemovalOfInstance`, which required the former code and now requires this one.

@@ -6,4 +6,4 @@
 - **Cause:** Only the submitter of a call is stored, and only from database format 7 on. The command also drops that link
   [if it would start the call](bulk-cancel-starts-submitted-successor.md).
 - **Fix:** The command [holds the runs](../bulk-cancel-holds.md) before it cancels any, so it needs no link. A selected handler that is past `DisableCancel` causes a refusal.
-- **Test:** `TestHoldOfInterruptedCancelOutlastsFailover` and `testdata/bugs/remaining/bulk-cancel-precedes-unlinked-waiter`.
+- **Test:** `TestHoldOfInterruptedCancelOutlastsFailover` and `testdata/bugs/cancels/bulk-cancel-precedes-unlinked-waiter`.

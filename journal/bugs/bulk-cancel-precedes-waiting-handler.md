@@ -6,5 +6,5 @@
 - **Fix:** Ids keep their order, except that children wait for their ancestors, and the unbound calls of an ordering key go first. A request holds only consecutive ids of one method, whose [running calls go last](cancel-by-ids-starts-waiting-calls.md).
 - **Cost:** Up to one request per id.
 - **Limit:** A filter needed [a link from the call to its handler](filter-cancel-precedes-waiting-handler.md).
-- **Test:** `TestCancelPlanKeepsOrderOfIDs`, and `testdata/bugs/sagas/bulk-cancel-precedes-waiting-handler`.
+- **Test:** `TestCancelPlanKeepsOrderOfIDs`, and `testdata/bugs/cancels/bulk-cancel-precedes-waiting-handler`.
 - **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

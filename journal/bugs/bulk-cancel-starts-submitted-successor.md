@@ -8,5 +8,5 @@
 - **Cost:** If the submitter does wait for such a call, its fallback races with its own cancel, as before 98629d60.
 - **Also fixed:** 98629d60 moved waiting calls ahead of handlers to which no record links them, as during the upgrade from 0579392. Piped ids committed 108 fallbacks of 120, and now none.
   The running calls move back instead, if their service has made no unlinked call. A filter delays only the running calls of a method that has waiting ones.
-- **Test:** `TestCancelPlanStartsNoSubmittedSuccessor`, `TestCancelPlanKeepsHandlersBeforeUnlinkedCalls` and `testdata/bugs/undoing/bulk-cancel-starts-submitted-successor`.
+- **Test:** `TestCancelPlanStartsNoSubmittedSuccessor`, `TestCancelPlanKeepsHandlersBeforeUnlinkedCalls` and `testdata/bugs/cancels/bulk-cancel-starts-submitted-successor`.
 - **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

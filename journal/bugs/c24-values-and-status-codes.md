@@ -17,7 +17,7 @@ The model testers `connectors`, `clients`, `embedding`, `interfaces`, `regressio
 | `EXPLAIN BEGIN` began a transaction | It does nothing | `TestExplainBeginsNoTransaction` |
 | An HTTP client could not find the re-drive of its call, to cancel it | `redriven_as` | `TestClientCanFollowTheRedriveOfItsCall` |
 | HTTP took `"null"` for 0 under the option `string`, and accepted a rounded member below an `UnmarshalJSON` if its digits occurred elsewhere | Refused | `TestQuotedNullIsNoNumber`, `TestSameDigitsElsewhereDoNotHideARoundedNumber` |
-| `Submit` logged dropped metadata at debug level | A warning | `testdata/bugs/records/submit-drops-metadata-without-warning` |
+| `Submit` logged dropped metadata at debug level | A warning | `testdata/bugs/calls/submit-drops-metadata-without-warning` |
 | `t.Skip` in `FindFailure` skipped the outer test | It ends its seed | `TestSkipInFindFailureEndsOnlyItsSeed` |
 | `callkerneltest` hardly ever ran a transaction function twice | Every fourth seed rolls batches back | `TestFaultsRepeatATransactionFunctionThatThenCommits` |
 

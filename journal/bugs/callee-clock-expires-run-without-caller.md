@@ -10,4 +10,4 @@
   their hosts, and the only other witness, the caller, is down. A constant offset could be measured beforehand. That was not attempted for a callee,
   and [ran a call after its deadline](caller-failover-expires-pending-call.md) at a caller.
 - **Fix:** The [deadline clock](../deadline-clock.md), which the next leader continues. The arguments above hold only where the monotonic clocks stop or restart too.
-- **Test:** `testdata/bugs/remaining/callee-clock-expires-run-without-caller`.
+- **Test:** `testdata/bugs/calls/callee-clock-expires-run-without-caller`.

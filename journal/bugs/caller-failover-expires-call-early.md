@@ -12,4 +12,4 @@
 - **Third attempt:** The new leader shifted deadlines by an offset that it had measured beforehand. That covered a constant offset, but not the script's step, and
   [ran a call after its deadline](caller-failover-expires-pending-call.md). It was not kept.
 - **Fix:** The [deadline clock](../deadline-clock.md), which the next leader continues. The arguments above hold only where the monotonic clocks stop or restart too.
-- **Test:** `testdata/bugs/remaining/caller-failover-expires-call-early`.
+- **Test:** `testdata/bugs/calls/caller-failover-expires-call-early`.

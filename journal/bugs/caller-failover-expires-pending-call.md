@@ -20,4 +20,4 @@
   The last row is a late charge, so it was not kept. A reading does not show which offset held when a call was made. Each step of the leader's clock would have to commit
   before the next reading is used. A record also does not say whether its deadline came from `WithDeadline`, which must not move if the old leader's clock was the wrong one.
 - **Fix:** The [deadline clock](../deadline-clock.md), which the next leader continues. The arguments above hold only where the monotonic clocks stop or restart too.
-- **Test:** `testdata/bugs/remaining/caller-failover-expires-pending-call`.
+- **Test:** `testdata/bugs/calls/caller-failover-expires-pending-call`.

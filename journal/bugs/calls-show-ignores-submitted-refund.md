@@ -8,4 +8,4 @@
 
 **Costs and limits.** One request per instance of the service for each cancelled run, whose diagnosis is uncertain while one is silent. The `Do` steps and the done submissions of a cancelled run are not shown.
 
-**Tests.** `TestDiagnosisNamesCompensationOfAnotherInstance`, `TestDiagnosisOfFailedRunCoversWorkOutsideItsChildren`, and `testdata/bugs/records/calls-show-ignores-submitted-refund`, which was seen failing without the fix.
+**Tests.** `TestDiagnosisNamesCompensationOfAnotherInstance`, `TestDiagnosisOfFailedRunCoversWorkOutsideItsChildren`, and `testdata/bugs/cancels/calls-show-ignores-submitted-refund`, which was seen failing without the fix.

@@ -5,5 +5,5 @@
 - **Cause:** `listMethodBatches` moved every unbound call ahead of the running ones, and no record linked such a call to its waiter.
 - **Fix:** The call [waits for its submitter](filter-cancel-precedes-waiting-handler.md). A delayed call also keeps its index, since it takes no slot, which needs no link.
 - **Cost:** The command lists the running handlers of such a method, to learn whether they wait for the call or only hold the slot that it needs.
-- **Test:** `TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod` and `testdata/bugs/windows/cancel-by-ids-precedes-handler-of-same-method` fail without the fix.
+- **Test:** `TestCancelPlanDelaysOnlyAwaitedCallOfSameMethod` and `testdata/bugs/cancels/cancel-by-ids-precedes-handler-of-same-method` fail without the fix.
 - **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

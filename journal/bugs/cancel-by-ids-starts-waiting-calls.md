@@ -6,5 +6,5 @@
 - **Fix:** Among consecutive ids of one method, the unbound calls go first, then the other calls that do not run, and then the running ones in their order.
 - **Cost:** A call that does not run yet is cancelled before a listed handler of the same method that waits for it without being its parent. That handler can take a fallback, so it needs an earlier command.
 - **Later:** [That cost](cancel-by-ids-precedes-handler-of-same-method.md) and [ids of alternating methods](cancel-by-ids-of-two-methods-starts-calls.md) have fixes of their own.
-- **Test:** `TestCancelPlanCancelsWaitingCallsOfMethodFirst` fails without the fix. `testdata/bugs/last/cancel-by-ids-starts-waiting-calls` is the tester's case.
+- **Test:** `TestCancelPlanCancelsWaitingCallsOfMethodFirst` fails without the fix. `testdata/bugs/cancels/cancel-by-ids-starts-waiting-calls` is the tester's case.
 - **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

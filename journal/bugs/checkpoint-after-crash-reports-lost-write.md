@@ -7,4 +7,4 @@
 - **Fix:** It skips the comparison whenever the link exists.
 - **Cost:** A lost write stays undetected in that state, as [after any other merge that follows a crash](power-loss-hides-stale-page.md).
 - **Since then:** A single copy [commits through a log](../one-commit-path.md), so its start waits until that read has ended, as a replica's does. The script asserts that too.
-- **Test:** `testdata/bugs/queries/checkpoint-after-crash-reports-lost-write`.
+- **Test:** `testdata/bugs/storage/checkpoint-after-crash-reports-lost-write`.

@@ -10,4 +10,4 @@
 - **Cost:** Downtime counts towards neither period, and a crash of an idle instance extends `Retention` by up to 16 minutes. `RetentionBytes` still
   bounds the size.
 - **Test:** `TestForwardClockStepDoesNotEndRetention`, `TestForwardClockStepDoesNotEndRejectionTimeout`, and
-  `testdata/bugs/remaining/clock-step-ends-retention`.
+  `testdata/bugs/calls/clock-step-ends-retention`.

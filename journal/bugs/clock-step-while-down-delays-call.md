@@ -7,4 +7,4 @@
 - **Fix:** From format 7, `Meta.BackoffEnd` stores the latest such time. A process that finds it more than one backoff ahead ends the backoffs, as
   after a step that it observes. That also covers a failover to a clock that is behind.
 - **Cost:** A commit with a rejection can rewrite the meta record.
-- **Test:** `TestBackwardClockStepDuringDowntimeDoesNotDelayARejectedCall`, and `testdata/bugs/remaining/clock-step-while-down-delays-call`.
+- **Test:** `TestBackwardClockStepDuringDowntimeDoesNotDelayARejectedCall`, and `testdata/bugs/calls/clock-step-while-down-delays-call`.

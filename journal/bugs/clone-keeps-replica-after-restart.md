@@ -1,6 +1,6 @@
 # A clone kept the replica after its original restarted
 
-**Found by** the model tester `records`. Script: `testdata/bugs/records/clone-keeps-replica-after-restart`.
+**Found by** the model tester `records`. Script: `testdata/bugs/membership/clone-keeps-replica-after-restart`.
 
 **Symptom.** A clone that no peer could reach became the voter while its original restarted. The original did not rejoin for as long as the clone ran.
 

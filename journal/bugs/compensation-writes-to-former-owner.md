@@ -7,5 +7,5 @@
 - **Rejected:** Delaying the release for such parents would miss calls that are made later, and let any open order block a move.
 - **Cost:** Like any call with a routing key, it waits during a move, for up to `RejectionTimeout`, and its run and hooks delay a release. A call that 0579392 has made keeps its instance.
 - **Changed checks:** The simulator's workload and the audit now apply the rule for routing keys to such a call where shards can move.
-- **Tests:** `TestSameInstanceAsFollowsMovedShard` and `testdata/bugs/moves/compensation-writes-to-former-owner`, both seen failing without the fix, and
+- **Tests:** `TestSameInstanceAsFollowsMovedShard` and `testdata/bugs/shards/compensation-writes-to-former-owner`, both seen failing without the fix, and
   `TestDrainWaitsForDelayedCallToSameShard`.

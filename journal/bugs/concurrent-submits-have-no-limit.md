@@ -9,4 +9,4 @@
 - **Cost and limits:** Beyond 8,192 waits of one node for one remote instance, a result can be late by 4 to 8 s per further 8,192. The submitting node
   still needs memory for its own callers' goroutines. Submissions to a 0579392 leader have no window.
 - **Test:** `TestSubmissionWaitsWhileWindowOfItsInstanceIsFull`, and the script for the waits.
-  `testdata/bugs/remaining/concurrent-submits-have-no-limit` failed without the fix.
+  `testdata/bugs/calls/concurrent-submits-have-no-limit` failed without the fix.

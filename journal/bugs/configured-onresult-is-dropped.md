@@ -11,4 +11,4 @@
   environment differ between nodes anyway, and omit files. Only `Setup` tells the two apart, and running it on a scratch database would repeat its
   side effects. The application would have to declare its hooks, or a version of its settings, through a new API.
 - **Fix:** The node [declares the hook](../declared-result-hooks.md), and `Submit` refuses an undeclared one. The script declares it.
-- **Test:** `testdata/bugs/remaining/configured-onresult-is-dropped`.
+- **Test:** `testdata/bugs/calls/configured-onresult-is-dropped`.

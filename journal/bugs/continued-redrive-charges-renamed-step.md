@@ -5,4 +5,4 @@
 - **Cause:** A regression of acfa3b54, which took two steps of one superseded run as distinct. 0579392 can start a renamed step beside the unreplayed original.
 - **Fix:** acfa3b54 is reverted, so the run is suspended.
 - **Cost:** [An unchanged handler can be suspended](old-takeover-suspends-restarted-run.md) again.
-- **Test:** `testdata/bugs/crashes/continued-redrive-charges-renamed-step`.
+- **Test:** `testdata/bugs/redrive/continued-redrive-charges-renamed-step`.

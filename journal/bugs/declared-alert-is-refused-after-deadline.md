@@ -5,4 +5,4 @@
 - **Cause:** Only a final attempt stored the declaration, and a run that its deadline cancels has none.
 - **Fix:** The refusal of 71ddb16c is undone.
 - **Cost:** [The bugs that it had fixed](redrive-releases-repeated-hold.md) are open again.
-- **Test:** `testdata/bugs/sagas/declared-alert-is-refused-after-deadline`.
+- **Test:** `testdata/bugs/cancels/declared-alert-is-refused-after-deadline`.

@@ -8,4 +8,4 @@
 - **Fix:** The first commit after the `Open` of a sealed file is followed by a checkpoint, before it is confirmed.
 - **Cost:** One checkpoint per start.
 - **Later fixes:** [A reader that blocks this checkpoint](reader-at-restart-hides-deleted-wal.md), and [`callkernel backup`](backup-omits-deleted-wal.md).
-- **Tests:** `TestWALThatWasDeletedAfterRestartAndCrashIsReported` and `testdata/bugs/files/deleted-wal-after-restart-drops-commits`, both seen failing without the fix.
+- **Tests:** `TestWALThatWasDeletedAfterRestartAndCrashIsReported` and `testdata/bugs/storage/deleted-wal-after-restart-drops-commits`, both seen failing without the fix.

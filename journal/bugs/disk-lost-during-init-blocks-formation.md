@@ -8,4 +8,4 @@
   follows the entry that ends that configuration, and a committed one would be in one of those logs. A silent, empty or rebooted voter still prevents it.
 - **Cost:** None. A creator that [never returns](founder-replaced-during-init-blocks-formation.md) still blocks the formation.
 - **Tests:** `TestCreatorThatLosesItsDiskInJointConfigurationFormsGroupAgain`, seen failing without the fix,
-  `TestJointConfigurationIsNotReplacedWhileAnotherVoterMayHaveCommits`, and `testdata/bugs/remaining/disk-lost-during-init-blocks-formation`.
+  `TestJointConfigurationIsNotReplacedWhileAnotherVoterMayHaveCommits`, and `testdata/bugs/membership/disk-lost-during-init-blocks-formation`.

@@ -8,5 +8,5 @@
 - **No fix keeps those starts.** That reboot and the rollback give the two nodes equal disks, directories and DNS answers, so they either wait in both or answer in both.
   Waiting for some third node would not even suffice, since a new one with an empty disk knows no more. Only a `force` after every such reboot would exclude it.
   The rollback has lost a majority of the disks, which is [the limit of G8](../../docs/guarantees.md#the-limit-of-g8).
-- **Test:** `testdata/bugs/remaining/dns-omits-third-replica-after-rollbacks`.
+- **Test:** `testdata/bugs/replication/dns-omits-third-replica-after-rollbacks`.
 - **Outcome:** Fixed: [a cold start](../cold-start.md) needs every copy, at the price of that wait.

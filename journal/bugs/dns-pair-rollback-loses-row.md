@@ -6,4 +6,4 @@
 - **Fix:** It also waits for a DNS answer, until a node has reported its name at each address, and for the reply of each node that has reported.
 - **Cost:** After a reboot of both, a group of two at a count above 2 waits while DNS fails or has an unreachable address. `status` names that.
 - **Limit:** [DNS may omit the third node](dns-omits-third-replica-after-rollbacks.md).
-- **Test:** `TestRolledBackPairWaitsForThirdAddressInDNS` and `testdata/bugs/pairs/dns-pair-rollback-loses-row`. Both failed without the fix.
+- **Test:** `TestRolledBackPairWaitsForThirdAddressInDNS` and `testdata/bugs/recovery/dns-pair-rollback-loses-row`. Both failed without the fix.

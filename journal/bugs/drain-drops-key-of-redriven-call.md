@@ -6,4 +6,4 @@
 - **Cause:** `isRetainedOnlyAsFailure` exempts the key of each old failed call, and relies on the check for failed calls. That check omits a call that has a re-drive.
 - **Fix:** The exemption excludes a re-driven call.
 - **Cost:** The drain then needs `--abandon-keys` for up to `FailureRetention`, as its message says.
-- **Tests:** `TestDrainKeepsExpiredKeyOfRedrivenCall`, which fails without the fix, and `testdata/bugs/remaining/drain-drops-key-of-redriven-call`.
+- **Tests:** `TestDrainKeepsExpiredKeyOfRedrivenCall`, which fails without the fix, and `testdata/bugs/membership/drain-drops-key-of-redriven-call`.

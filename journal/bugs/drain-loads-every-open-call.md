@@ -7,4 +7,4 @@
 - **Cost and limits:** Each evicted parent that a trace has reached keeps one map entry. Before database format 7 a drain still loads its calls, since
   0579392 would overlook evicted ones.
 - **Test:** `TestDrainLeavesWaitingRecordsEvictedAndWaitsForThem`.
-  That and `testdata/bugs/remaining/drain-loads-every-open-call` failed without the fix.
+  That and `testdata/bugs/membership/drain-loads-every-open-call` failed without the fix.

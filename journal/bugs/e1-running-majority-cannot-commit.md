@@ -4,7 +4,7 @@
 - **Symptom:** One node, C, is demoted, and another, A, crashes before C votes again. B and C then commit nothing until A restarts. The demotion follows a silence of 60 s,
   or of 1 to 10 s after the `Shutdown` of a node from DNS.
 - **Cause:** `mustDemote` demotes the silent voter although no spare exists. Its promotion needs both remaining voters.
-- **Test:** `testdata/bugs/known/running-majority-cannot-commit` and `history/known-demoted-voter-stall`.
+- **Test:** `testdata/bugs/replication/running-majority-cannot-commit` and `replication/known-demoted-voter-stall`.
 
 ## Review of the argument
 

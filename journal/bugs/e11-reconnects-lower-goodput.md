@@ -1,7 +1,7 @@
 # Handshakes take the CPU of a saturated instance (open)
 
 - **Found by:** `testbed run overload --seed 1213` ([controllers](../overload-controllers.md)), and 530 instances on one core ([handshakes](../handshake-overload.md)).
-- **Test:** `testdata/bugs/remaining/reconnects-lower-goodput`, in the simulator: about 76% of the capacity in the worst 5 s after the restart, against 80%. It was 36% before [paced accepts](../takeovers.md#a-restarted-single-copy), and for the runs below.
+- **Test:** `testdata/bugs/calls/reconnects-lower-goodput`, in the simulator: about 76% of the capacity in the worst 5 s after the restart, against 80%. It was 36% before [paced accepts](../takeovers.md#a-restarted-single-copy), and for the runs below.
 
 ## Runs
 

@@ -3,7 +3,7 @@
 - **Found by:** the model tester `known`.
 - **Symptom:** Two intact replicas commit nothing if one or both have rebooted while the third voter is down. Start that host, or run `callkernel force`.
 - **Cause:** A start without a proof needs a reply from every voter (`hasSufficientReplies`).
-- **Test:** `testdata/bugs/known/power-loss-needs-force` and `history/known-reboot-stall`.
+- **Test:** `testdata/bugs/replication/power-loss-needs-force` and `replication/known-reboot-stall`.
 
 ## No fix can keep G8
 

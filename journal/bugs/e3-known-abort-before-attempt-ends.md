@@ -9,6 +9,6 @@
   have to end the process, since the handler in this case ignores its context. Even that would not recall a request that is already on its way. Only the outside
   system can order the two, by a voided key.
 - **Default:** It is a limit. `OnAbort` [waits for the previous leader](../abort-after-failover.md) for up to a minute, and the script asserts that.
-- **Test:** `testdata/bugs/history/known-abort-before-attempt-ends`.
+- **Test:** `testdata/bugs/calls/known-abort-before-attempt-ends`.
 - **Changed script:** In 13 of 48 runs, the next leader's attempt finished before the cancel arrived, which is right, and the script failed for lack of an
   `OnAbort`. That attempt now works for 4 s. The expectation is unchanged.

@@ -1,7 +1,7 @@
 # A failover between saturated nodes exceeds 2 s (fixed)
 
 - **Found by:** `testbed run failover-saturated --seed 1217`, with 31 s. cefc37c made it an assumption of G11. It is a known issue again.
-- **Test:** `testdata/bugs/remaining/saturated-failover-exceeds-2s`, in the simulator: 100 callers, cores 40 times slower, and a call that took 2.7 s after the kill. It now takes 1.8 s.
+- **Test:** `testdata/bugs/replication/saturated-failover-exceeds-2s`, in the simulator: 100 callers, cores 40 times slower, and a call that took 2.7 s after the kill. It now takes 1.8 s.
 - **Fixed by:** reconnect credit, standby links and announcements ([takeovers](../takeovers.md)). The rest of this file describes the earlier code.
 
 ## Runs

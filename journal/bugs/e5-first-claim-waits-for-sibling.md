@@ -26,7 +26,7 @@ Some instances there logged that "0 peers () must still confirm" their new datab
 Claims have since been [removed](../fixed-shards.md), which fixes this part. Before that:
 
 All claims of the runs that drained ended. A claim does not end while one listed sibling stays silent, and the running instances then serve none of their shards.
-`testdata/bugs/remaining/first-claim-waits-for-sibling` shows that in the simulator. [No fix is possible](first-claim-waits-for-own-node.md): the claimant cannot tell a slow sibling from one that serves the same
+`testdata/bugs/calls/first-claim-waits-for-sibling` shows that in the simulator. [No fix is possible](first-claim-waits-for-own-node.md): the claimant cannot tell a slow sibling from one that serves the same
 shards behind a partition. Whether that blocked the claim on 1,000 hosts is unknown.
 
 The instances that ran nowhere and the G7 reports have no test, since no known history produces them. Nothing was changed in the library.

@@ -6,4 +6,4 @@
   the long text.
 - **Fix:** Only an equality on the same column does so. [c19-timestamp-comparison.md](c19-timestamp-comparison.md) has the
   attempts and the cost.
-- **Test:** `TestTimeComparisonSelectsTheSameRowsAsANumber`, and `testdata/bugs/regressions/equality-breaks-other-time-range`.
+- **Test:** `TestTimeComparisonSelectsTheSameRowsAsANumber`, and `testdata/bugs/sql/equality-breaks-other-time-range`.

@@ -5,4 +5,4 @@
 - **Causes:** The caller sent the signals that it had held before it cancelled. And it believed any remaining time, also one that a former leader with a slow clock had made too long.
 - **Fix:** 050e0308 is undone. The first cause had a small fix, but the second could only be bounded by one timeout.
 - **Cost:** [The early end](caller-failover-expires-call-early.md) is open again.
-- **Tests:** `testdata/bugs/deadlines/held-signal-overtakes-deadline` and `slow-sender-clock-outlives-timeout`, which failed with that commit.
+- **Tests:** `testdata/bugs/calls/held-signal-overtakes-deadline` and `slow-sender-clock-outlives-timeout`, which failed with that commit.

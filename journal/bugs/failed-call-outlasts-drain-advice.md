@@ -6,4 +6,4 @@
 - **Fix:** The check ignores a key that has left the key log and whose call failed longer ago than both `IdempotencyKeyRetention` and `Retention`. The drain then names the failed calls, or deletes them with `--abandon-failed`.
   The instance stays a former owner until its removal, since it still answers for those keys.
 - **Cost:** Once the key log is empty, each check reads the failed calls that have keys, on the writer.
-- **Tests:** `TestDrainAbandonsExpiredKeyWithItsFailedCall` and `testdata/bugs/operator/failed-call-outlasts-drain-advice`. Both were seen failing without the fix.
+- **Tests:** `TestDrainAbandonsExpiredKeyWithItsFailedCall` and `testdata/bugs/membership/failed-call-outlasts-drain-advice`. Both were seen failing without the fix.

@@ -10,5 +10,5 @@
 - **Cost:** One call id in such a call and in its forwarded request. The command looks each unselected submitter up. It skips a submitted call, with exit code 1,
   if the selected submitter does not end or a submitter cannot be read, even if that does not wait for it.
 - **Limit:** The link needs format 7. A handler that waits for a call that another has made is not linked to it; that [is open](bulk-cancel-precedes-unlinked-waiter.md).
-- **Test:** `TestCancelOfHandlerAndSubmittedCallStartsNoWork`, `TestCancelPlanOrdersSubmittedCalls` and `testdata/bugs/remaining/filter-cancel-precedes-waiting-handler` fail without the fix.
+- **Test:** `TestCancelOfHandlerAndSubmittedCallStartsNoWork`, `TestCancelPlanOrdersSubmittedCalls` and `testdata/bugs/cancels/filter-cancel-precedes-waiting-handler` fail without the fix.
 - **Later:** [Holds](../bulk-cancel-holds.md) replaced this ordering rule and its unit tests. `cmd/callkernel/cancel_holds_test.go` and `cancel_fallback_test.go` test them.

@@ -5,4 +5,4 @@
 - **Cause:** `FollowsCancel` was never inherited, since that had hidden a polling loop from filters.
 - **Fix:** The calls of `OnResult` inherit the mark if the marked call is not done. A done call ends the inheritance.
 - **Cost:** A loop that follows a cancel and has only failed or expired calls needs an id. A repeat that goes through a timer is not marked.
-- **Test:** `TestCancelByFilterSkipsRepeatOfFailedRefund` fails without the fix. `testdata/bugs/undoing/filter-cancels-second-refund` is the tester's case.
+- **Test:** `TestCancelByFilterSkipsRepeatOfFailedRefund` fails without the fix. `testdata/bugs/cancels/filter-cancels-second-refund` is the tester's case.

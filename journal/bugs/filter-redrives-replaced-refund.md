@@ -8,4 +8,4 @@
   The command prints their number and an id. A drain still fails while one is left.
 - **Cost:** Such a call needs its id even if its hook only reports. The command lists the failed calls a second time to count them.
 - **Limit:** The hook is recorded from format 7 on, so a call that failed earlier is still selected. So is any call that is no refund, even if its hook has made a fallback, as in 0579392.
-- **Test:** `TestOnlyItsIDRedrivesRefundWithResultHook` and `testdata/bugs/remaining/filter-redrives-replaced-refund` fail without the fix.
+- **Test:** `TestOnlyItsIDRedrivesRefundWithResultHook` and `testdata/bugs/redrive/filter-redrives-replaced-refund` fail without the fix.

@@ -6,5 +6,5 @@
 - **At first:** Open, by argument and without an attempt. Exempting the nodes that `force` has excluded would reopen the rollback: such a node can rejoin and store commits,
   and the other two disks can then be rolled back to just after the `force`. They are equal in both histories, and the third node is silent in both.
   Only the directory or DNS can tell them apart, so `force`, the message of the wait and `docs/recovery.md` now tell the operator to remove the lost node from it.
-- **Test:** `testdata/bugs/pairs/forced-pair-waits-after-each-reboot`.
+- **Test:** `testdata/bugs/replication/forced-pair-waits-after-each-reboot`.
 - **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g9). The script asserts that the instance waits, and continues without a loss.

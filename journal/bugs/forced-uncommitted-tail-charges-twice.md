@@ -11,4 +11,4 @@
 - **Cost:** After a `force` whose lost commits span a failover, older unsent calls of such a method need `--force` too. So can those of a restored backup with replicas, if its recovery
   was interrupted or missed their callee: the repetition no longer knows that the file was a backup.
 - **Limits:** A duplicate whose record the callee has deleted is not found; the report then has `unaccounted`. A timer of the entry is in doubt like any other.
-- **Tests:** `TestCallOfUncommittedLogEntryIsNotResolvedAsPending` and `testdata/bugs/operator/forced-uncommitted-tail-charges-twice`. Both were seen failing without the fix.
+- **Tests:** `TestCallOfUncommittedLogEntryIsNotResolvedAsPending` and `testdata/bugs/recovery/forced-uncommitted-tail-charges-twice`. Both were seen failing without the fix.

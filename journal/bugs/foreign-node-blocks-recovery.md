@@ -8,4 +8,4 @@
 - **Cause:** Most instances of the restored deployment are fenced, and DNS leads to another deployment. A second deployment that formed during an outage
   sees the same, and its recovery would retire the real databases.
 - **Fix:** Open, and not attempted. The nodes know of the other deployment only its id, so they cannot tell the two cases apart, and the refusal is the safe answer to both.
-- **Test:** `testdata/bugs/remaining/foreign-node-blocks-recovery`.
+- **Test:** `testdata/bugs/recovery/foreign-node-blocks-recovery`.

@@ -6,4 +6,4 @@
 - **Symptom:** `init` times out, no node becomes ready, and `status` names the missing node and `callkernel force`. That command completed the formation.
 - **Cause:** The survivors hold groups that cannot elect a leader without their creator. Only a replica without a log forms a group, and a silent creator may still run.
 - **Fix:** Not attempted. A survivor would have to form a group while it keeps its log, which is the evidence that the old one has no change. No data is at risk meanwhile.
-- **Test:** `testdata/bugs/remaining/founder-replaced-during-init-blocks-formation`.
+- **Test:** `testdata/bugs/membership/founder-replaced-during-init-blocks-formation`.

@@ -7,4 +7,4 @@
 - **Limit:** A thread still faults if the freeze cleans its page just after the check, or cleans the index before the WAL while a commit waits for its majority. So can one whose page is under writeback on a stalled device.
 - **Rejected:** The index in anonymous memory. By SQLite's design, another program that reads the database would build its own, see no lock on it, and read pages
   that a checkpoint overwrites. A `-shm` link to tmpfs fails, since SQLite opens that file with `O_NOFOLLOW`.
-- **Test:** `testdata/bugs/pairs/frozen-disk-stops-whole-process`, which failed without the rule.
+- **Test:** `testdata/bugs/replication/frozen-disk-stops-whole-process`, which failed without the rule.

@@ -7,4 +7,4 @@
 - **Rejected:** Repeating `disk_full` for a few seconds. Replicas grow equally, so their disks often fill together. The repetitions would then cause a handover, after which the
   request may have committed and waits until its context ends, instead of returning `disk_full` at once.
 - **Limit:** A quota that `statfs` does not show still returns `disk_full`.
-- **Tests:** `TestSubmitWaitsForFullLeaderOnlyIfOthersHaveSpace`, and `testdata/bugs/remaining/full-leader-fails-forwarded-submit`.
+- **Tests:** `TestSubmitWaitsForFullLeaderOnlyIfOthersHaveSpace`, and `testdata/bugs/replication/full-leader-fails-forwarded-submit`.

@@ -8,4 +8,4 @@
   The response still describes the given call. Its status code, `stopped` and `?wait` follow the latest re-drive.
 - **Cost:** One commit per re-drive. The cancel of a failed call can now return 202.
 - **Limit:** The chain ends at a re-drive whose record has expired, with `"stopped": false`. `Tx.Cancel`, `Node.Cancel` and the CLI cancel only the given id, as documented.
-- **Test:** `TestCancelOfFailedCallStopsItsLatestRedrive` and `testdata/bugs/remaining/http-cancel-misses-open-redrive` fail without the fix.
+- **Test:** `TestCancelOfFailedCallStopsItsLatestRedrive` and `testdata/bugs/cancels/http-cancel-misses-open-redrive` fail without the fix.

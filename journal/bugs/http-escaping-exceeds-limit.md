@@ -7,4 +7,4 @@
   compare the values, and fingerprints still hash the escaped text. The comparison escapes both payloads, for a `json.RawMessage`.
 - **Cost:** A repetition across the upgrade takes a second round trip if it has one of these characters.
 - **Test:** `TestMarkupCountsWithItsOwnLength`, `TestRequestMatchesThePayloadThatAnEarlierReleaseEscaped`, and
-  `testdata/bugs/clients/http-escaping-exceeds-limit`.
+  `testdata/bugs/payloads/http-escaping-exceeds-limit`.

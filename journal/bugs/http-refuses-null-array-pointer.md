@@ -4,4 +4,4 @@
 - **Symptom:** 400 for a valid body.
 - **Cause:** The check for short arrays counted `null` as 0 elements.
 - **Fix:** It skips `null`.
-- **Test:** `TestNullIsAcceptedForAPointerToAnArray`, and `testdata/bugs/values/http-refuses-null-array-pointer`.
+- **Test:** `TestNullIsAcceptedForAPointerToAnArray`, and `testdata/bugs/payloads/http-refuses-null-array-pointer`.

@@ -10,4 +10,4 @@
   instance yet.
 - **Cost:** Such a refusal takes a round trip, and is 503 while the instance has no leader. A used key with an invalid body gets 503 instead of 400.
 - **Test:** `TestOldReleaseRefusesOnlyARequestWhoseKeyIsUnused`, `TestOldReleaseRefusesOnlyASignalWhoseKeyIsUnused`, and
-  `testdata/bugs/remaining/http-repeat-400-at-old-node`.
+  `testdata/bugs/upgrades/http-repeat-400-at-old-node`.

@@ -10,5 +10,5 @@
 - **Cost and limits:** A correct migration that runs no SQL for that long is rolled back and repeated, with a timeout that doubles. `OpenNode` reads its executable once.
   A function that runs SQL for ever looks like a large migration, and is only logged. A release that differs only in its configuration takes the 10 minutes.
 - **Test:** `TestLeaderGivesUpInstanceWhoseMigrationHangs`, which failed without the fix, `TestMigrationThatRunsSQLIsNotInterruptedBesideAnotherBuild`, and
-  `testdata/bugs/remaining/hung-migration-keeps-instance`. That script selected its release by a flag of one executable, and now has two.
+  `testdata/bugs/sql/hung-migration-keeps-instance`. That script selected its release by a flag of one executable, and now has two.
   The original input [was fixed later](hung-migration-of-one-executable-keeps-instance.md). The fix also [aborted a correct migration](second-migration-is-aborted-for-old-nodes.md).

@@ -10,4 +10,4 @@
 - **Also found:** The preferred node's avoidance ended during the last attempt, and the handover then discarded the finished migration, on one node after another.
   A leader now starts no voluntary move during `Migrate`.
 - **Tests:** `TestHungMigrationOfOneExecutableLosesInstanceAfterAMinute`, `TestMigrationThatWaitsOnEveryNodeFinishesOnTheLastOne`, and
-  `testdata/bugs/remaining/hung-migration-of-one-executable-keeps-instance`.
+  `testdata/bugs/sql/hung-migration-of-one-executable-keeps-instance`.

@@ -12,4 +12,4 @@
 - **Left on purpose:** A difference in only one DNS name is accepted, since two names can lead to one service.
 - **Second reading:** The argument holds. The script's caller is new, and every process that it can reach lists it. Refusing a difference in one DNS name
   would not change that case, and would cut callers off while a renamed DNS name is rolled out.
-- **Test:** `testdata/bugs/remaining/identical-staging-gets-calls`.
+- **Test:** `testdata/bugs/membership/identical-staging-gets-calls`.

@@ -12,7 +12,7 @@
   - `TestReplayedDrainWaitDoesNotReopenFinishedDrain` replayed before the callee had its session, so nothing was replayed. It now repeats the attempt at the next frame.
 - **Cost:** One more sync per checkpoint of a single copy, and one more read of the file after another program's write. The throughput was not measured.
 - **Limit:** [A power loss during the save](power-loss-hides-stale-page.md), and the other cases listed there.
-- **Tests:** `TestSingleCopyDetectsLostWriteAfterPowerLoss`, `TestSingleCopyDetectsLostWriteAfterAnotherProgramsWrite`, both seen failing without the fix, and `testdata/bugs/remaining/ignored-checksums-hide-stale-page`.
+- **Tests:** `TestSingleCopyDetectsLostWriteAfterPowerLoss`, `TestSingleCopyDetectsLostWriteAfterAnotherProgramsWrite`, both seen failing without the fix, and `testdata/bugs/storage/ignored-checksums-hide-stale-page`.
 
 **Recurrence.** The script failed again once single copies committed through the log, since a replica adopted another program's writes without that comparison.
 A replica now saves the table at every clean close, and compares it before it adopts such writes (`TestReplicaDetectsLostWriteAfterAnotherProgramsWrite`).

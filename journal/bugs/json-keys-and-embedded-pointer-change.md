@@ -5,4 +5,4 @@
 - **Cause:** `encoding/json` skips `MarshalText` for a key of kind string, but calls `UnmarshalText`. It writes nothing for an embedded pointer whose fields are all omitted.
 - **Fix:** The sender refuses both. A key passes if it arrives unchanged, or as the same value would outside a map, so an unmarshaler may still normalize.
 - **Cost:** Each key of such a type, and each struct with such a pointer, is encoded and decoded once more.
-- **Test:** `TestMapKeyWhoseMarshalerIsSkippedIsRefused` and `TestEmbeddedPointerThatWouldArriveAsNilIsRefused`, seen failing without the fix, and `testdata/bugs/clients/json-keys-and-embedded-pointer-change`.
+- **Test:** `TestMapKeyWhoseMarshalerIsSkippedIsRefused` and `TestEmbeddedPointerThatWouldArriveAsNilIsRefused`, seen failing without the fix, and `testdata/bugs/payloads/json-keys-and-embedded-pointer-change`.

@@ -9,4 +9,4 @@
 - **Cost:** Such a removal takes `IdempotencyKeyRetention`, or the override. Keys of `Tx` calls and of signals count too, since the store does not tell them apart.
 - **Also:** A node kept the removed instance as the owner of its calls, so `Node.GetStatus` waited until its context ended. It now returns `ErrUnknownCall`, like any other node.
 - **Tests:** `TestDrainIsRefusedWhileIdempotencyKeyIsStored`, `TestDrainSucceedsAfterIdempotencyKeysHaveExpired`, `TestDrainFailsWhileIdempotencyKeysAreStored`,
-  `TestCallOfRemovedInstanceIsUnknownAtNodeThatSubmittedIt` and `testdata/bugs/remaining/key-repeats-after-instance-removal`.
+  `TestCallOfRemovedInstanceIsUnknownAtNodeThatSubmittedIt` and `testdata/bugs/shards/key-repeats-after-instance-removal`.

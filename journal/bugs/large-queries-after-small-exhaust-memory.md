@@ -13,4 +13,4 @@
 | A fixed limit of 8 | Not built: a few slow queries would block their kind at any time |
 | Admit in steps while the heap does not grow | Not built: it misses a handler that allocates while it reads, and depends on the rest of the process |
 
-**Tests:** `TestBurstAfterSmallResponsesGrowsOnlyWithItsOwnResponses`, `TestBurstAfterSmallResponsesEncodesEightAtOnce`, and `testdata/bugs/remaining/large-queries-after-small-exhaust-memory`, which failed without the rule.
+**Tests:** `TestBurstAfterSmallResponsesGrowsOnlyWithItsOwnResponses`, `TestBurstAfterSmallResponsesEncodesEightAtOnce`, and `testdata/bugs/calls/large-queries-after-small-exhaust-memory`, which failed without the rule.

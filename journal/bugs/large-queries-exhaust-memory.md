@@ -9,4 +9,4 @@
   A [burst after small responses](large-queries-after-small-exhaust-memory.md) is open.
 - **Cost:** After a start or a response of 4 MiB, 8 blocked handlers delay the other queries of their kind. It takes 16 small responses
   to reach 64 handlers again. Each query takes a mutex three times, whose cost was not measured.
-- **Test:** `TestQueryConcurrencyFollowsResponseSize`, which failed without the fix, and `testdata/bugs/remaining/large-queries-exhaust-memory`.
+- **Test:** `TestQueryConcurrencyFollowsResponseSize`, which failed without the fix, and `testdata/bugs/calls/large-queries-exhaust-memory`.

@@ -6,4 +6,4 @@
 - **Cause:** The handler that waits for the charge has not ended, or cannot be read. The last pass still cancels the calls whose ordering key or slot the charge needs.
 - **Why no order helps:** A cancel of the charge starts the handler's fallback. A skip of the predecessor lets that commit, and then the charge too.
 - **Fix:** The command [holds all runs or cancels nothing](../bulk-cancel-holds.md).
-- **Test:** `TestCancelByFilterIsRefusedWhileParentIsPastDisableCancel` and `testdata/bugs/remaining/last-pass-starts-awaited-charge`, which continues with `--force` after the refusal.
+- **Test:** `TestCancelByFilterIsRefusedWhileParentIsPastDisableCancel` and `testdata/bugs/cancels/last-pass-starts-awaited-charge`, which continues with `--force` after the refusal.

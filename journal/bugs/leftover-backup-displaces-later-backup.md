@@ -9,4 +9,4 @@ Nodes report the generation and last commit of their files, and the latest resto
 
 **Costs and limits.** If a candidate is of 0579392, or is a replica's file, names decide as before, so that all candidates choose the same one. An earlier backup that is meant to win must be the only one in place.
 
-**Tests.** `TestNodeWithoutReplicaSetsUnusedBackupsAside`, `TestLaterOfTwoBackupsRestoresInstance`, and `testdata/bugs/upgrades/leftover-backup-displaces-later-backup`, which was seen failing without the fix.
+**Tests.** `TestNodeWithoutReplicaSetsUnusedBackupsAside`, `TestLaterOfTwoBackupsRestoresInstance`, and `testdata/bugs/recovery/leftover-backup-displaces-later-backup`, which was seen failing without the fix.

@@ -16,5 +16,5 @@ With one lock or pool, a waiter releases its slot only while another holder keep
 
 **Cost.** Waits through a `Node` occupy up to half of the slots. In 0579392 they could occupy all. [One case remains](lock-holder-loses-only-slot.md).
 
-**Tests.** `TestHandlerHoldsLockAcrossWaitThroughNode` and `testdata/bugs/waits/lock-across-node-wait-deadlocks` failed without the fix.
+**Tests.** `TestHandlerHoldsLockAcrossWaitThroughNode` and `testdata/bugs/calls/lock-across-node-wait-deadlocks` failed without the fix.
 `TestWaitsThroughNodeLeaveSlotsForAwaitedCalls` checks the other half.

@@ -20,4 +20,4 @@ a longer wait still stops such a method. With a higher limit, the same holds for
 
 **Cost.** Short waits of such a method no longer overlap. One that needs the method indirectly takes 3 s longer, once per leader.
 
-**Tests.** `TestShortWaitThroughNodeKeepsOnlySlot` and `testdata/bugs/remaining/lock-holder-loses-only-slot` failed without the rule. `TestOnlySlotIsReleasedForAwaitedCallAfterTimeout` checks the other side.
+**Tests.** `TestShortWaitThroughNodeKeepsOnlySlot` and `testdata/bugs/calls/lock-holder-loses-only-slot` failed without the rule. `TestOnlySlotIsReleasedForAwaitedCallAfterTimeout` checks the other side.

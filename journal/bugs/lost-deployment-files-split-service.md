@@ -7,4 +7,4 @@
   After the partition both sides refuse each other, and `status` says so. The instance kept running with its row.
 - **Cause:** Only those files have the id, and a formed service without one looks like the end of the upgrade from 0579392.
 - **Fix:** Open, and not attempted. A fix is possible: store the id in the log, or in each database once it has format 7. That changes a format, and the round had no time left to test it in an upgrade.
-- **Test:** `testdata/bugs/remaining/lost-deployment-files-split-service`.
+- **Test:** `testdata/bugs/membership/lost-deployment-files-split-service`.

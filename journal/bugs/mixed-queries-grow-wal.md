@@ -6,4 +6,4 @@
 - **Fix:** The pause restarts its timeout once, when the last snapshot of depth 0 ends. The WAL then reached 24 MiB.
 - **Remains:** By reading, queries of several depths can need more than one restart, and a writer that waits for the pause still gives up after 500 ms.
 - **Cost:** A `View` can wait 1 s instead of 500 ms.
-- **Test:** `TestPauseRestartsItsTimeoutForNestedQueriesThatItHasAdmitted`, seen failing without the fix, and `testdata/bugs/closing/mixed-queries-grow-wal`.
+- **Test:** `TestPauseRestartsItsTimeoutForNestedQueriesThatItHasAdmitted`, seen failing without the fix, and `testdata/bugs/storage/mixed-queries-grow-wal`.

@@ -1,6 +1,6 @@
 # Nested queries deadlocked the Views of both instances
 
-**Found by** the model tester `clients`. Script: `testdata/bugs/clients/nested-queries-deadlock`.
+**Found by** the model tester `clients`. Script: `testdata/bugs/sql/nested-queries-deadlock`.
 
 **Symptom.** With 600 clients of a query whose handler runs another query, about 90% timed out, and an empty `View` waited 5 s.
 

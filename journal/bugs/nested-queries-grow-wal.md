@@ -5,4 +5,4 @@
 - **Cause:** `canAdmitLocked` held a nested query during the pause, while the pause waited for its outer snapshot in the same pool. The pause expired, and `pauseFrames` doubled.
 - **Fix:** A pause admits a nested query while a snapshot of a lower query depth runs in the pool. Depth 0 is held, so the levels drain in order. The WAL then reached 18 MiB.
 - **Cost:** None measured.
-- **Test:** `TestPauseAdmitsNestedQueryOnlyBelowARunningSnapshot`, seen failing without the fix, and `testdata/bugs/crashes/nested-queries-grow-wal`.
+- **Test:** `TestPauseAdmitsNestedQueryOnlyBelowARunningSnapshot`, seen failing without the fix, and `testdata/bugs/storage/nested-queries-grow-wal`.

@@ -10,4 +10,4 @@
 
 **Cost.** A draining instance examines its resident runs at each trace.
 
-**Tests.** `TestDrainAcceptsCallOfOtherInstanceThatItsRunWaitsFor` and `testdata/bugs/waits/node-wait-deadlocks-drain`. Both failed without the fix.
+**Tests.** `TestDrainAcceptsCallOfOtherInstanceThatItsRunWaitsFor` and `testdata/bugs/membership/node-wait-deadlocks-drain`. Both failed without the fix.

@@ -9,4 +9,4 @@
 - **Cost and limits:** A wait for a call of another instance sends one message at intervals of 0.2 to 30 s. Without a connection to that instance, an
   ordering cycle is found only after `RejectionTimeout`. A wait with an unrelated context, and a loop over `GetStatus`, remain invisible.
 - **Test:** `TestWaitThroughNodeReleasesConcurrencySlot` and `TestOrderingCycleThroughNodeFailsWithDeadlock`.
-  That and `testdata/bugs/records/node-wait-holds-concurrency-slot` failed without the fix.
+  That and `testdata/bugs/calls/node-wait-holds-concurrency-slot` failed without the fix.

@@ -8,4 +8,4 @@
   which brought three fenced instances back in a run with real processes.
 - **Rejected:** Forcing the instance automatically. The missing nodes may only be partitioned.
 - **Cost:** A recovery that would have outlasted a longer outage has to be repeated.
-- **Tests:** `TestRecoveryFailsAfterLossOfItsMajority` and `testdata/bugs/operator/offline-recover-hangs-without-majority`. Both were seen failing without the fix.
+- **Tests:** `TestRecoveryFailsAfterLossOfItsMajority` and `testdata/bugs/recovery/offline-recover-hangs-without-majority`. Both were seen failing without the fix.

@@ -12,5 +12,5 @@
 - **Limit:** Those changes are one entry of at most 256 MiB. A larger file, or one that 0579392 has closed, is not relabelled, so its instance still stops.
   [That is open](vacuum-of-old-replicas-stops-instance.md).
 - **Cost:** Three small writes at each close of a replica.
-- **Tests:** `TestVacuumedReplicaContinuesFromItsPosition`, `TestVacuumedCopyOfEarlierStateIsNotRelabelled`, and `testdata/bugs/disks/offline-vacuum-stops-instance`, which was
+- **Tests:** `TestVacuumedReplicaContinuesFromItsPosition`, `TestVacuumedCopyOfEarlierStateIsNotRelabelled`, and `testdata/bugs/storage/offline-vacuum-stops-instance`, which was
   seen failing without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The refusal saves the `FailureStep` without a `Sequence`. Such a step stores no `IsDeferred`, so the retry was lost.
 - **Fix:** The handler's wait saves such a step again.
 - **Cost:** One commit.
-- **Test:** `TestFailureStepWithoutSequenceIsSavedAgain`. `testdata/bugs/sagas/upgrade-refusal-selects-fallback` fails without the fix.
+- **Test:** `TestFailureStepWithoutSequenceIsSavedAgain`. `testdata/bugs/upgrades/upgrade-refusal-selects-fallback` fails without the fix.

@@ -5,4 +5,4 @@
 - **Cause:** The check took a reply's configuration for the latest one up to its last index. After a rollback, that index is the floor from the confirmation, and the configuration that of the image.
 - **Fix:** 44aeac48 is undone.
 - **Cost:** [The fork of 0579392](old-release-fork-overwrites-majority.md) is open again.
-- **Tests:** `testdata/bugs/forks/old-disk-after-demotion-reports-fork` and `old-disk-of-pair-reports-fork`, which failed with that commit.
+- **Tests:** `testdata/bugs/replication/old-disk-after-demotion-reports-fork` and `old-disk-of-pair-reports-fork`, which failed with that commit.

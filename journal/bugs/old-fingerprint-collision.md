@@ -10,4 +10,4 @@
   the true repetitions, which the key exists for, to catch a client that reuses a key for another request.
 - **Fix:** That other choice, since a refusal is no wrong answer. A repetition with the same bytes still gets its result. The first attempt of a request
   with a nil embedded pointer has no fingerprint, so that it cannot match an old summary. Such calls therefore stay whole after `Retention`.
-- **Test:** `TestSummaryWithoutFieldHashesNeverGuesses`, and `testdata/bugs/remaining/old-fingerprint-collision`, which expects `commit_unknown`.
+- **Test:** `TestSummaryWithoutFieldHashesNeverGuesses`, and `testdata/bugs/upgrades/old-fingerprint-collision`, which expects `commit_unknown`.

@@ -11,4 +11,4 @@
   real conflict. The answer is already a refusal, and runs nothing twice.
 - **Fix:** Every mismatch with a summary without field hashes is `ErrCommitUnknown`, if the type has fields. New summaries of such types always have
   field hashes, also for an empty list, so that they prove a conflict. One that b445def9 stored for an empty list has none, and gets the refusal.
-- **Test:** `TestSummaryWithoutFieldHashesNeverGuesses`, and `testdata/bugs/remaining/old-fingerprint-false-conflict`, which expects `commit_unknown`.
+- **Test:** `TestSummaryWithoutFieldHashesNeverGuesses`, and `testdata/bugs/upgrades/old-fingerprint-false-conflict`, which expects `commit_unknown`.

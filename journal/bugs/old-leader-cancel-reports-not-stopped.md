@@ -9,4 +9,4 @@
   stopped the call, and `Stopped` would then be wrong. The old leader draws the token, and only its lost response has it.
 - **Review:** The proof holds. Waiting adds no evidence, since the token is lost with the old leader. An error in place of the answer would withhold `State`,
   which is true, and the client's repetition would be a further cancel without `Stopped`.
-- **Test:** `testdata/bugs/remaining/old-leader-cancel-reports-not-stopped` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/old-leader-cancel-reports-not-stopped` asserts the refusal, and that no call is lost.

@@ -10,4 +10,4 @@
   that clock is ahead. Waiting for an upgraded leader would stall every `Submit` with a timeout during a plain upgrade.
 - **Review:** No complete fix exists. The old leader commits and sends the call on its arrival, and a delayed frame equals a prompt one. Closing the
   connection or cancelling at the timeout would only race with that frame. Waiting is possible, at the cost above, and was not chosen.
-- **Test:** `testdata/bugs/remaining/old-leader-forwarded-submit-outlives-timeout` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/old-leader-forwarded-submit-outlives-timeout` asserts the refusal, and that no call is lost.

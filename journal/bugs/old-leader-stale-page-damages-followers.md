@@ -8,4 +8,4 @@
 - **Earlier argument:** No fix is possible on the followers. The defect is in the 0579392 executable, which has confirmed a commit that lacks an earlier one. No file has both, so
   returning to `PATH-replaced` would drop a confirmed commit too. The followers keep that file for an operator.
 - **Review:** The argument holds. The upgraded followers already refuse, and give no wrong answer.
-- **Test:** `testdata/bugs/remaining/old-leader-stale-page-damages-followers` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/old-leader-stale-page-damages-followers` asserts the refusal, and that no call is lost.

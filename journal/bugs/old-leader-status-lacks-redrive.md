@@ -13,4 +13,4 @@
   But a follower applies commits later: 20 of 20 reads directly after a re-drive still lacked the field. With `Reader.WaitUntilCurrent` before the read, 0 of 20 did,
   and each took 1.9 to 2.0 s, against at most 26 ms. In a plain upgrade, that would delay each forwarded status of a failed or cancelled call, and each wait for one.
   Neither helps a node without a replica, and neither was kept.
-- **Test:** `testdata/bugs/remaining/old-leader-status-lacks-redrive` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/old-leader-status-lacks-redrive` asserts the refusal, and that no call is lost.

@@ -11,4 +11,4 @@
   format 4. It was not chosen, since the access needs the call's id and a key prefix that the service chose itself.
 - **Fix:** Only the client `default`, which may use the service's own calls anyway, can use the id of such a call. A named client still gets its call by
   resubmitting the key, so nothing runs twice.
-- **Test:** `TestKeyWithoutClientTakesEffectOnce`, `TestUnlabelledCallWithASchemaBelongsToNoClient`, and `testdata/bugs/remaining/old-own-key-reachable-over-http`.
+- **Test:** `TestKeyWithoutClientTakesEffectOnce`, `TestUnlabelledCallWithASchemaBelongsToNoClient`, and `testdata/bugs/upgrades/old-own-key-reachable-over-http`.

@@ -9,4 +9,4 @@
 - **Failed attempt:** With 44aeac48, a voter asked its own voters before it gave up its database for a snapshot or a removal with other voters. That passed the script,
   but [one old disk then stopped a healthy instance](old-disk-reports-fork.md), which is far more likely, so it was undone. A flag in each reply for a log that ends before its floor might repair it, and was not tried.
 - **Changed script:** It searched the files for the row, and once found it in a file that was no longer in use. The model tester `forks` made it require the row from `View`.
-- **Test:** `testdata/bugs/remaining/old-release-fork-overwrites-majority` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/old-release-fork-overwrites-majority` asserts the refusal, and that no call is lost.

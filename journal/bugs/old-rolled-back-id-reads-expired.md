@@ -9,4 +9,4 @@
   would only move the limit. Beyond it, `ErrExpired` is the safe answer, since `ErrUnknownCall` would deny calls that have taken effect.
 - **Fix:** The table is no longer trimmed. The argument holds, and the bound on space is given up: a range takes about 20 bytes for ever, which is 1.7 MB a day
   at one rolled-back call a second.
-- **Test:** `TestDiscardedIDOutlastsAnyNumberOfLaterOnes`, and `testdata/bugs/remaining/old-rolled-back-id-reads-expired`.
+- **Test:** `TestDiscardedIDOutlastsAnyNumberOfLaterOnes`, and `testdata/bugs/upgrades/old-rolled-back-id-reads-expired`.

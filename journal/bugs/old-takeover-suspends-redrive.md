@@ -7,4 +7,4 @@
 - **Failed attempt:** Replacing its `Build` separated it from the `Do` steps of 0579392, which have none (`TestStepsWithoutBuildStayDistinctBesideChildWithBuild`).
 - **Cost:** None.
 - **Limit:** [No other step of that process may remain](old-takeover-suspends-restarted-run.md).
-- **Test:** `TestRepeatedStepWithoutBuildGetsThatOfItsProcess`. `testdata/bugs/remaining/old-takeover-suspends-redrive` failed without the fix.
+- **Test:** `TestRepeatedStepWithoutBuildGetsThatOfItsProcess`. `testdata/bugs/upgrades/old-takeover-suspends-redrive` failed without the fix.

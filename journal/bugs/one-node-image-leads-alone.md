@@ -7,5 +7,5 @@
 - **Fix:** None is possible. The disk, the directory and the silence of the network are the same as after the reboot of a service that still has one node, which must run.
 - **Second reading:** The argument holds. The grown group could dial the image, but not through the partition. A missing restart proof shows only
   a reboot, and waiting for an operator after that would stop every service of one node at each reboot.
-- **Test:** `testdata/bugs/remaining/one-node-image-leads-alone`.
+- **Test:** `testdata/bugs/replication/one-node-image-leads-alone`.
 - **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g8). A single copy needs `replicas: 1`, and the script asserts that default.

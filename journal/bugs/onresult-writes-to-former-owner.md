@@ -17,4 +17,4 @@ Calls from outside a handler or hook, and those from before format 7, have no sh
 
 **Tests.** `TestOldOwnerKeepsShardForResultHookAndItsTimer`, `TestOldOwnerKeepsShardForCompensationOfDetachedChild`,
 `TestOldOwnerRunsCallWhoseHookKeepsItsShard`, `TestRedriveIsRefusedAfterReleaseOfShardThatItsHookWrites` and
-`testdata/bugs/waits/onresult-writes-to-former-owner`. All failed without the fix.
+`testdata/bugs/shards/onresult-writes-to-former-owner`. All failed without the fix.

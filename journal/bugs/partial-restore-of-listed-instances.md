@@ -9,4 +9,4 @@ They need that record before they create their groups, so [a variant](restored-i
 
 **Cost.** An instance that is listed at that moment and has never started needs an empty file too.
 
-**Tests.** `TestListedInstancesDoNotStartEmptyBesideRestoredOne` and `testdata/bugs/remaining/partial-restore-of-listed-instances`.
+**Tests.** `TestListedInstancesDoNotStartEmptyBesideRestoredOne` and `testdata/bugs/recovery/partial-restore-of-listed-instances`.

@@ -8,5 +8,5 @@
 - **Rejected:** A counter in the file would make idle replicas write, and would fail on a full disk.
 - **Cost:** The backup of a running replica starts 1 to 2 s later, and a refusal takes 10 s instead of 5. Each replica makes one or two system calls per second.
 - **Limit:** A follower that is cut off or resumed during those two seconds can still lack commits that it has not heard of.
-- **Tests:** `TestReplicaIsStaleUnlessItReceivesCommits`, `testdata/bugs/sectors/backup-of-paused-follower-is-stale`, and
-  `testdata/bugs/remaining/paused-follower-backup-looks-current`, which was seen failing without the fix.
+- **Tests:** `TestReplicaIsStaleUnlessItReceivesCommits`, `testdata/bugs/recovery/backup-of-paused-follower-is-stale`, and
+  `testdata/bugs/recovery/paused-follower-backup-looks-current`, which was seen failing without the fix.

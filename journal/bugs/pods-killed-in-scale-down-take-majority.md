@@ -6,5 +6,5 @@
 - **Cause:** The pods held two or three replicas of those instances. The script's `lost` counts their charges, which the disks of the killed pods still have.
 - **No fix is possible.** No node learns of the scale-down before the kill. Any placement has two nodes that hold the majority of an instance, and the remaining replica
   cannot know whether they confirmed a commit without it. Continuing from it would break G8, so that is left to `callkernel force`.
-- **Test:** `testdata/bugs/remaining/pods-killed-in-scale-down-take-majority`.
+- **Test:** `testdata/bugs/membership/pods-killed-in-scale-down-take-majority`.
 - **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g9). The script asserts that the instance waits, and continues without a loss.

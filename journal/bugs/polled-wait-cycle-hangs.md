@@ -8,4 +8,4 @@
 - **Cost and limits:** A cycle through a watched call that is already running still takes `RejectionTimeout`, since its next progress report could end
   the watch.
 - **Test:** `TestOrderingCycleThroughNodeFailsWithDeadlock`.
-  That and `testdata/bugs/remaining/polled-wait-cycle-hangs` failed without the fix.
+  That and `testdata/bugs/calls/polled-wait-cycle-hangs` failed without the fix.

@@ -7,5 +7,5 @@
   A stale page that another program has then changed itself looks like any other of its writes.
 - **Attempt:** The sync has narrowed the power loss from any time before the operating system's writeback to the duration of the save.
 - **Not attempted:** Two alternating tables would cover the save, but not the other cases.
-- **Test:** `testdata/bugs/remaining/power-loss-hides-stale-page`.
+- **Test:** `testdata/bugs/storage/power-loss-hides-stale-page`.
 - **Outcome:** Fixed by [one commit path](../one-commit-path.md), whose log has the checksum of the whole database.

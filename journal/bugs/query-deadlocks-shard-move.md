@@ -10,4 +10,4 @@
 - **Cost and limits:** A second round trip during a move, and one input of the writer per refused query. A holder is named only from database format
   7.
 - **Test:** `TestRunInMovingShardQueriesAndCallsMovingShards`.
-  That and `testdata/bugs/records/query-deadlocks-shard-move` failed without the fix.
+  That and `testdata/bugs/shards/query-deadlocks-shard-move` failed without the fix.

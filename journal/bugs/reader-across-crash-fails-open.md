@@ -7,4 +7,4 @@
 - **Rejected:** The sync marker is also written before the index, so it does not show a confirmation. Renaming the link automatically could replace a WAL that another program has open.
 - **Fix:** The file may lack the link's last commit, unless that is its only one and has a sync marker.
 - **Cost:** A deleted WAL is not reported if the file had all its commits but the last. A kill between the marker and the index update of a WAL's first commit is still refused after such a reader.
-- **Tests:** `TestCheckpointThatOmitsUnindexedLastCommitIsAccepted` and `testdata/bugs/files/reader-across-crash-fails-open`, both seen failing without the fix.
+- **Tests:** `TestCheckpointThatOmitsUnindexedLastCommitIsAccepted` and `testdata/bugs/storage/reader-across-crash-fails-open`, both seen failing without the fix.

@@ -8,4 +8,4 @@
   frame there. Any other invalid page is still refused.
 - **Limits:** A program that truncates the WAL after the crash, as with `wal_checkpoint(TRUNCATE)`, or a file system without hard links, still needs `callkernel adopt`.
 - **Cost:** One further name beside a running single copy, and one further read of the WAL after a crash.
-- **Tests:** `TestOtherProgramsWriteSurvivesReaderAfterCrashBeforeNextCommit` and `testdata/bugs/remaining/reader-after-crash-before-commit-fails-open`, both seen failing without the fix.
+- **Tests:** `TestOtherProgramsWriteSurvivesReaderAfterCrashBeforeNextCommit` and `testdata/bugs/storage/reader-after-crash-before-commit-fails-open`, both seen failing without the fix.

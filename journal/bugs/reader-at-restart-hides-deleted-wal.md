@@ -8,4 +8,4 @@
   that the reader has taken from the file's size. The saved checksums belong to the WAL by then, so they stay valid.
 - **Cost:** One sync per start, only with such a reader.
 - **Limit, from reading:** If a checkpoint has copied all but the last commit, a deleted WAL looks like another program's merge of a WAL whose last commit was unconfirmed. `Open` accepts both.
-- **Tests:** `TestReaderDuringRestartDoesNotHideDeletedWAL`, seen failing without the fix, and `testdata/bugs/last/reader-at-restart-hides-deleted-wal`.
+- **Tests:** `TestReaderDuringRestartDoesNotHideDeletedWAL`, seen failing without the fix, and `testdata/bugs/storage/reader-at-restart-hides-deleted-wal`.

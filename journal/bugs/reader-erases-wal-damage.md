@@ -6,4 +6,4 @@
 - **Fix:** Without a WAL, `Open` checks [its hard link](reader-after-crash-before-commit-fails-open.md), and fails with `corrupt`. Parity is not applied there, since the file may have been
   written meanwhile. It only detects damage to the last commit, which matters if a power loss has also removed the marker after that.
 - **Cost:** After a power loss and a reader, `Open` also refuses a torn, unconfirmed commit that parity could complete. `callkernel adopt` ends that.
-- **Tests:** `TestReaderDoesNotHideWALDamage` and `TestReaderDoesNotHideDamageToLastCommitWithoutSyncMarker`, both seen failing without the fix, and `testdata/bugs/operator/reader-erases-wal-damage`.
+- **Tests:** `TestReaderDoesNotHideWALDamage` and `TestReaderDoesNotHideDamageToLastCommitWithoutSyncMarker`, both seen failing without the fix, and `testdata/bugs/storage/reader-erases-wal-damage`.

@@ -6,5 +6,5 @@
 - **Cause:** Without a restart proof, the fix of A18 waits for every known, listed peer, also after a clean shutdown.
 - **Fix:** None that is safe. A snapshot of a volume that was shut down has the same bytes and file identity as the volume itself, and the silent peer can be the only one that
   saw later commits. Serving only the other peers would show them stale rows, and run a key again.
-- **Test:** `testdata/bugs/remaining/rebooted-single-copy-waits-for-peer`.
+- **Test:** `testdata/bugs/replication/rebooted-single-copy-waits-for-peer`.
 - **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g8). A single copy needs `replicas: 1`, and the script asserts that default.

@@ -7,4 +7,4 @@
 - **Rejected, by analysis:** Admitting them while any receiver is open does not end if their own children or hooks create receivers.
 - **Cost:** Such a move can last one more lifetime of a record.
 - **Limit:** The cycle remained if both methods send, and both wait for signals or set timers. [Ranks](two-receiving-senders-stall-shard-move.md) have since replaced the second bound.
-- **Tests:** Two mixes of `TestSenderAdmissionServesSendersAndEndsRelease`, which failed without the fix, and `testdata/bugs/handoff/receiver-that-cancels-deadlocks-shard-move`.
+- **Tests:** Two mixes of `TestSenderAdmissionServesSendersAndEndsRelease`, which failed without the fix, and `testdata/bugs/shards/receiver-that-cancels-deadlocks-shard-move`.

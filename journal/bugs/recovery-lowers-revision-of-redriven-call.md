@@ -7,4 +7,4 @@
 - **Fix:** A failed or cancelled call is reported with a revision in the range of the database's generation. No record changes.
 - **Remains:** It applies from format 7 on, since a 0579392 leader would report the lower number again. By reading, a second recovery of one backup within one generation can still lower it.
 - **Cost:** A `View` or a search reads the instance's metadata once for each such call.
-- **Test:** `TestRecoveryDoesNotLowerTheRevisionOfARedrivenCall`, seen failing without the fix, and `testdata/bugs/records/recovery-lowers-revision-of-redriven-call`.
+- **Test:** `TestRecoveryDoesNotLowerTheRevisionOfARedrivenCall`, seen failing without the fix, and `testdata/bugs/recovery/recovery-lowers-revision-of-redriven-call`.

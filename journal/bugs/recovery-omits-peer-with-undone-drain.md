@@ -6,4 +6,4 @@
 - **Fix:** An unlisted peer is reported as `unaccounted` unless the backup has its removal too.
 - **Remains:** A backup has no trace of a peer that joined after it and has left again. A repetition of the recovery, after the instance has run, no longer reports the drained peer.
 - **Cost:** A backup from between a drain and the removal is reported as incomplete although it may be complete.
-- **Test:** `TestRecoveryReportsRemovedPeerWhoseDrainWasUndoneAfterTheBackup`, seen failing without the fix, and `testdata/bugs/tools/recovery-omits-peer-with-undone-drain`.
+- **Test:** `TestRecoveryReportsRemovedPeerWhoseDrainWasUndoneAfterTheBackup`, seen failing without the fix, and `testdata/bugs/recovery/recovery-omits-peer-with-undone-drain`.

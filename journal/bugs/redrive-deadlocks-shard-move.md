@@ -8,4 +8,4 @@
 - **Cost and limits:** A trace that reaches a waiting re-drive reads the steps of its failed run. The edges to submitted compensations and cancelled
   children have no test of their own.
 - **Test:** `TestOldOwnerAcceptsCompensationThatRedriveWaitsFor`.
-  That and `testdata/bugs/records/redrive-deadlocks-shard-move` failed without the fix.
+  That and `testdata/bugs/shards/redrive-deadlocks-shard-move` failed without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** `traceFailedRun` has that edge, so the compensation overtakes the re-drive.
 - **Cost and limits:** It applies from database format 7, before which a compensation cannot overtake.
 - **Test:** `TestCallThatOnAbortWaitsForOvertakesRedrive`.
-  That and `testdata/bugs/records/redrive-deadlocks-with-waiting-onabort` failed without the fix.
+  That and `testdata/bugs/redrive/redrive-deadlocks-with-waiting-onabort` failed without the fix.

@@ -7,4 +7,4 @@
 - **Fix:** Only its id re-drives an expired compensation. `status` still reports it, and its advice names the hook.
 - **Cost:** A drain no longer fails because of one, and the status page has no button for it.
 - **Limit:** A compensation that has failed needed [another fix](filter-redrives-replaced-refund.md). `calls show` omits the replacement.
-- **Test:** `TestExpiredCompensationIsReportedAndRedriven`, and `testdata/bugs/sagas/redrive-repeats-retried-refund`.
+- **Test:** `TestExpiredCompensationIsReportedAndRedriven`, and `testdata/bugs/redrive/redrive-repeats-retried-refund`.

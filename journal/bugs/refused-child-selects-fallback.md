@@ -5,4 +5,4 @@
 - **Cause:** The re-drive of the child was refused, and the parent got `redrive_refused` as an ordinary error.
 - **Fix:** The refusal of 71ddb16c is undone. [Other refusals](failed-compensation-selects-fallback.md) now fail the parent.
 - **Cost:** [The bugs that it had fixed](redrive-releases-repeated-hold.md) are open again.
-- **Test:** `testdata/bugs/sagas/refused-child-selects-fallback`.
+- **Test:** `testdata/bugs/cancels/refused-child-selects-fallback`.

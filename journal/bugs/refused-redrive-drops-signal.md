@@ -5,4 +5,4 @@
 - **Cause:** A takeover copies only the signals of the run that has the steps, and the refusal had become routine.
 - **Fix:** The refusal of 71ddb16c is undone. [Other refusals](signal-to-refused-redrive-is-lost.md) needed another fix.
 - **Cost:** [The bugs that it had fixed](redrive-releases-repeated-hold.md) are open again.
-- **Test:** `testdata/bugs/sagas/refused-redrive-drops-signal`.
+- **Test:** `testdata/bugs/redrive/refused-redrive-drops-signal`.

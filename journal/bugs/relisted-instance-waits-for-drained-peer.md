@@ -7,6 +7,6 @@
 - **Fix:** Not attempted. A `ShardReport` could list the drained instances, but by analysis that alone allows two owners: A skips B on a peer's report, B then undoes its drain with a
   directory without A, and skips A because its own channel shows A as drained. Today A's query corrects that channel. A fix must order the evidence of both drains.
 - **Workaround:** Use a new name for A, or retire B. With replicas, that fences B's retained database, so B's name cannot return with it.
-- **Test:** `testdata/bugs/tools/relisted-instance-waits-for-drained-peer`.
+- **Test:** `testdata/bugs/shards/relisted-instance-waits-for-drained-peer`.
 
 **Since then.** [A drained name is final](../fixed-shards.md). The script now requires the refusal of that directory, and checks every row.

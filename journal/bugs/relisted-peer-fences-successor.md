@@ -8,4 +8,4 @@
   incarnation, and presents it to that peer alone as a predecessor. That peer's bound calls to it end in doubt.
 - **Remains:** The fence still applies if no peer that reported the removal answered the new database first, or if that started in format 6. `callkernel recover` lifts it, and no row is lost.
 - **Cost:** An optional field of format 7.
-- **Test:** `TestPeerThatMissedTheDrainAcceptsTheSuccessor`, seen failing without the stored field, and `TestFindFenceReason`. The scripts are `testdata/bugs/tools/relisted-peer-fences-successor` and `restored-peer-fences-successor`.
+- **Test:** `TestPeerThatMissedTheDrainAcceptsTheSuccessor`, seen failing without the stored field, and `TestFindFenceReason`. The scripts are `testdata/bugs/shards/relisted-peer-fences-successor` and `restored-peer-fences-successor`.

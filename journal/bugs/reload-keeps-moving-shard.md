@@ -4,4 +4,4 @@
 - **Symptom:** With a reload every 3 s and hooked calls of 5 s, the old owner ran 700 of 703 bookings and still held the shards after 40 s.
 - **Cause:** Each new snapshot reset `handoff.SenderAdmission`, which then admitted every method again.
 - **Fix:** Only a change of the instance's shards resets it.
-- **Tests:** `TestUnchangedDirectoryKeepsOldOwnerRejectingMethodThatSetsTimers`, which failed without the fix, and `testdata/bugs/handoff/reload-keeps-moving-shard`.
+- **Tests:** `TestUnchangedDirectoryKeepsOldOwnerRejectingMethodThatSetsTimers`, which failed without the fix, and `testdata/bugs/shards/reload-keeps-moving-shard`.

@@ -8,4 +8,4 @@
 
 **Fix.** Any wait for a callee counts as a possible wait for a signal. [The rule](signal-child-starves-shard-move.md) has the costs.
 
-**Tests.** `TestOldOwnerAcceptsSenderOfSignalForRemoteChild` and `testdata/bugs/waits/remote-signal-child-deadlocks-shard-move`. Both failed without the fix.
+**Tests.** `TestOldOwnerAcceptsSenderOfSignalForRemoteChild` and `testdata/bugs/shards/remote-signal-child-deadlocks-shard-move`. Both failed without the fix.

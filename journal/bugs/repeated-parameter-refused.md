@@ -4,4 +4,4 @@
 - **Symptom:** "too many SQL variables" for bulk inserts that share parameters.
 - **Cause:** The first fix of C20 gave each occurrence a parameter of its own.
 - **Fix:** 8ac6036 shares them again; see [C20](c20-parameter-numbering.md).
-- **Test:** `TestRepeatedParameterCountsOnceAgainstLimit`, which fails without the fix, and `testdata/bugs/disks/repeated-parameter-refused`.
+- **Test:** `TestRepeatedParameterCountsOnceAgainstLimit`, which fails without the fix, and `testdata/bugs/sql/repeated-parameter-refused`.

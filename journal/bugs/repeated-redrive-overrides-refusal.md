@@ -5,4 +5,4 @@
 - **Cause:** Any re-drive of the refused call counted as the operator's consent.
 - **Fix:** The refusal of 71ddb16c is undone.
 - **Cost:** [The bugs that it had fixed](redrive-releases-repeated-hold.md) are open again.
-- **Test:** `testdata/bugs/sagas/repeated-redrive-overrides-refusal`.
+- **Test:** `testdata/bugs/redrive/repeated-redrive-overrides-refusal`.

@@ -1,6 +1,6 @@
 # Repeated connection resets stalled a failover
 
-**Found by** the model tester `records`. Script: `testdata/bugs/records/repeated-resets-stall-failover`.
+**Found by** the model tester `records`. Script: `testdata/bugs/replication/repeated-resets-stall-failover`.
 
 **Symptom.** The connections of successive leaders were reset during a healthy long handler, and no process exited. The instance stayed confined to one node
 after the fault, and the next real crash stopped it for 58 s. The same counts gave every function a crash marker, so `OnResult` committed after the final state.

@@ -8,4 +8,4 @@
 
 **Cost.** The calls of such hooks need a decision each, also if the hook never ran.
 
-**Tests.** `TestResultHookOfRestoredCallThatIsSentAgainRepeatsNoCall`, seen failing without the fix, and `testdata/bugs/upgrades/resolved-call-repeats-onresult-charge`.
+**Tests.** `TestResultHookOfRestoredCallThatIsSentAgainRepeatsNoCall`, seen failing without the fix, and `testdata/bugs/recovery/resolved-call-repeats-onresult-charge`.

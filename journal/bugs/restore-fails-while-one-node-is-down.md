@@ -6,5 +6,5 @@
 - **Failed attempt:** `requireLeader` counted a majority only if this node or a responding one had data. The script and its two variants still failed: the node with the restored file
   reported both data and a majority, and still could not write. Why was not traced.
 - **At first:** Open. The silent node may hold the only intact replica, so a restore past it must still need `--force`.
-- **Test:** `testdata/bugs/members/restore-fails-while-one-node-is-down`.
+- **Test:** `testdata/bugs/recovery/restore-fails-while-one-node-is-down`.
 - **Outcome:** Fixed. The recovery took a leader without data for a usable one, and so never forced the restore. It now requires data.

@@ -16,4 +16,4 @@ and a single copy without a restart proof, wait for all of them.
 **Limit.** A backup cannot object to an instance that it never met, such as one that was added after it.
 
 **Tests.** `TestNewDatabaseOfOnlyServiceNeedsEverySiblingOrAnActiveOne` and `TestEmptyInstancesOfOnlyServiceWaitForSiblingThatKnowsThem`, both seen failing without the fix,
-and `testdata/bugs/remaining/restored-instance-starts-last`.
+and `testdata/bugs/recovery/restored-instance-starts-last`.

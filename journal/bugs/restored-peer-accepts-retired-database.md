@@ -5,6 +5,6 @@
 - **Cause:** Each peer stores the retirement in its own channel, so the restore loses it. A peer tells only the retired instance and its successor, never a third one.
 - **Not attempted:** A fix needs peers to list the retirements of third instances in a recovery, which is a new message. There was no time to test one.
   Repeating `retire` after the recovery prevents the charge, as the script's control shows, and the procedure now has that step.
-- **Test:** `testdata/bugs/remaining/restored-peer-accepts-retired-database`.
+- **Test:** `testdata/bugs/recovery/restored-peer-accepts-retired-database`.
 
 **Since then.** [Generations](../fixed-shards.md#generations) are stored outside the databases, so the restored peer refuses the retired database. No new message was needed.

@@ -8,4 +8,4 @@
 
 **Limits.** A call with an unrelated context is not attributed to the run. Signals have [their own check](resubmitted-run-repeats-signal.md).
 
-**Tests.** `TestResubmittedRunRepeatsNoCallOutsideItsCommit`, seen failing without the fix, `TestSubmissionsOfResubmittedRunStartInDoubt`, and `testdata/bugs/upgrades/resubmitted-run-repeats-call-and-wait`.
+**Tests.** `TestResubmittedRunRepeatsNoCallOutsideItsCommit`, seen failing without the fix, `TestSubmissionsOfResubmittedRunStartInDoubt`, and `testdata/bugs/recovery/resubmitted-run-repeats-call-and-wait`.

@@ -8,4 +8,4 @@
 
 **Cost.** Scripts that retire through `--address` need `--directory` and `--instance`. An unselected peer that is silent delays the command by `--timeout`.
 
-**Tests.** `TestRetireRefusesInstanceWithReplica`, `TestRetireNeedsDirectory` and `testdata/bugs/remaining/retire-selection-skips-checks`.
+**Tests.** `TestRetireRefusesInstanceWithReplica`, `TestRetireNeedsDirectory` and `testdata/bugs/recovery/retire-selection-skips-checks`.

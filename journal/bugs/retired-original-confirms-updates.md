@@ -14,7 +14,7 @@ It bounds the time and does not prevent the loss, and every idle single copy wou
 **Second reading.** The argument holds. The original receives no message in either history, and it never restarts, so no check at a start applies.
 The recovery cannot tell a partitioned original from a destroyed one either, which is the case that it exists for.
 
-**Test.** `testdata/bugs/remaining/retired-original-confirms-updates`.
+**Test.** `testdata/bugs/recovery/retired-original-confirms-updates`.
 
 **Since then.** It is [a limit](../../docs/guarantees.md#the-limits-of-recovery), which needs `replicas: 1`. The script asserts that default, and that the recovery of a replicated instance is refused.
 - **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g8). A single copy needs `replicas: 1`, and the script asserts that default.

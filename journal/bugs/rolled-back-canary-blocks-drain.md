@@ -7,5 +7,5 @@
 - **Rejected:** Ending it by default, or with `--abandon-keys` as the first script expected. The instance cannot tell a canary without a hook from one that adds it, and would then lose an `OnResult`
   without having been told to. The script now passes the new flag if the drain names it.
 - **Cost:** The wait still needs an operator. While a drain waits for timers, each check reads one more record.
-- **Tests:** `TestDrainNamesAndAbandonsDeferredHook` and `testdata/bugs/ledger/rolled-back-canary-blocks-drain`. Without the fix, the test failed on the message and the first script on the drain.
+- **Tests:** `TestDrainNamesAndAbandonsDeferredHook` and `testdata/bugs/upgrades/rolled-back-canary-blocks-drain`. Without the fix, the test failed on the message and the first script on the drain.
 - **Later:** A [declaration](../declared-result-hooks.md) has replaced deferred hooks, the flag and the Go test. The script expects the first drain to complete.

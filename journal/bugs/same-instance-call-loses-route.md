@@ -8,4 +8,4 @@
 - **Rejected:** Sending the call without its shard. A caller with the earlier directory would then write to the former owner after the rows were copied. Only a callee of 0579392 gets it that way.
 - **Cost:** One flag of wire version 5.
 - **Tests:** `TestSameInstanceAsReachesInstanceWhileShardHasNoOwner`, `TestFormerOwnerRejectsSameInstanceAsFromDirectoryWithoutShards`, both seen failing without the fix,
-  and `testdata/bugs/windows/same-instance-call-loses-route`.
+  and `testdata/bugs/calls/same-instance-call-loses-route`.

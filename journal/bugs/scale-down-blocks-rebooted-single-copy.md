@@ -6,5 +6,5 @@
 - **Fix:** The entry of a departed node keeps the version at which that departure began (`DepartureVersion`), and a return resets it. The sole voter compares that.
 - **Cost:** An optional field in the membership record, written only once every node reads format 7, since 0579392 would drop it. Until then the old wait remains.
   An old image no longer waits for a node whose return every node on its side of a partition has missed. Those have the same records as in this scale-down.
-- **Tests:** `TestSoleVoterDoesNotWaitForNodesThatWereLeavingInItsRecord`, seen failing without the fix, `TestDepartureVersionLastsUntilNodeReturns`, and `testdata/bugs/tools/scale-down-blocks-rebooted-single-copy`.
+- **Tests:** `TestSoleVoterDoesNotWaitForNodesThatWereLeavingInItsRecord`, seen failing without the fix, `TestDepartureVersionLastsUntilNodeReturns`, and `testdata/bugs/membership/scale-down-blocks-rebooted-single-copy`.
   `TestImageOfSoleVoterWaitsForVoterThatHadLeftInItsRecord` still passes.

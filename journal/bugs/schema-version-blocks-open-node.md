@@ -8,4 +8,4 @@
 
 **Costs and limits.** The entry has that field only once every node reads format 7, which the documented change requires. A node that has changed cannot return to `Open` after a `SchemaVersion` was stored. That refusal is the purpose of the version, so the docs say to leave it at 0 during the change.
 
-**Tests.** `TestRestartedNodesLeaveInstanceToAbsentNodeThatUsesOpen`, and `testdata/bugs/embedding/schema-version-blocks-open-node`, which was seen failing without the fix.
+**Tests.** `TestRestartedNodesLeaveInstanceToAbsentNodeThatUsesOpen`, and `testdata/bugs/sql/schema-version-blocks-open-node`, which was seen failing without the fix.

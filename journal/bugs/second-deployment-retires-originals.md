@@ -12,4 +12,4 @@
   2. Afterwards, it must let the originals serve. But the successor may have confirmed commits by then. In a run with one more call after `recover`, the successor had `order-2` and `order-2b`, and the caller had the result of the latter.
      The original file had `order-1` and lacked `order-2b`. Serving it would leave a done call without its effect, unreported. The recovery has reported `order-1` as lost.
 - **What remains:** The fence deletes nothing. In that run, the fenced original's file still had its row.
-- **Test:** `testdata/bugs/remaining/second-deployment-retires-originals`.
+- **Test:** `testdata/bugs/recovery/second-deployment-retires-originals`.

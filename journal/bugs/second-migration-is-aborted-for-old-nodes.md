@@ -7,5 +7,5 @@
 - **Same mistake:** Executables for two CPU architectures always differ, so such a fleet would always have had the timeout of 20 s. Nodes now report their
   architecture, and only executables of the same one are compared. The tester had read this in the code; no such fleet was run.
 - **Cost:** A hung migration takes 10 minutes to fail over if the previous release runs only on another architecture.
-- **Test:** `TestMigrationIsNotInterruptedForNodesWithLowerSchemaVersion` and `testdata/bugs/pairs/second-migration-is-aborted-for-old-nodes`, which both failed without the fix,
+- **Test:** `TestMigrationIsNotInterruptedForNodesWithLowerSchemaVersion` and `testdata/bugs/sql/second-migration-is-aborted-for-old-nodes`, which both failed without the fix,
   and `TestExecutableOfAnotherArchitectureIsNoOtherBuild`.

@@ -10,6 +10,6 @@ and a clock that may read the same or less. Any rule gives it the same revisions
 **Second reading.** The argument holds. Only state that outlasts the first recovery could order the two. The backup is copied and never written, the disk is lost,
 and tmpfs ends with the reboot or the new host that follows a lost disk. A random or larger increment cannot exceed its own earlier result for certain.
 
-**Test.** `testdata/bugs/remaining/second-recovery-lowers-revision`.
+**Test.** `testdata/bugs/recovery/second-recovery-lowers-revision`.
 
 **Since then.** It is [a limit](../../docs/guarantees.md#the-limits-of-recovery). A recovery that reaches no peer needs `--force`, which the script asserts.

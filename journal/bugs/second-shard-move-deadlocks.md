@@ -8,4 +8,4 @@
 
 **Fix.** The [fix of another bug](key-query-undoes-drain.md) gave that query its own message kind, which does not count as a claim.
 
-**Test.** `testdata/bugs/waits/second-shard-move-deadlocks`, which failed for the tester before that fix. `TestOnlyClaimReleasesIdleShardsWhileAnotherShardHasOpenRun` fails without it.
+**Test.** `testdata/bugs/shards/second-shard-move-deadlocks`, which failed for the tester before that fix. `TestOnlyClaimReleasesIdleShardsWhileAnotherShardHasOpenRun` fails without it.

@@ -18,4 +18,4 @@
 by one such wait per doubling of the timeout. A sender that itself waits, and whose method has not been seen to send, is rejected until a stall, which can come after its `RejectionTimeout`.
 [One case](steady-same-method-senders-starve-shard-move.md) has no solution.
 
-**Tests.** `TestOldOwnerAcceptsEachCallThatCancelsTimerAndLeavesHook`, which failed without the fix, `TestSenderAdmissionServesSendersAndEndsRelease` with nine traffic mixes, and `testdata/bugs/moves/sender-with-hook-deadlocks-shard-move`.
+**Tests.** `TestOldOwnerAcceptsEachCallThatCancelsTimerAndLeavesHook`, which failed without the fix, `TestSenderAdmissionServesSendersAndEndsRelease` with nine traffic mixes, and `testdata/bugs/shards/sender-with-hook-deadlocks-shard-move`.

@@ -8,6 +8,6 @@
 - **Attempt:** A prototype refused both: a claimant treated released shards as held. The script's new owner then ran no call, but neither did that of its control, which copies the rows.
   `TestNewOwnerWaitsUntilOldOwnerHasReleasedShard` and `TestOldOwnerKeepsShardUntilItsRunHasFinished` timed out.
   A command to end that wait was not written. Every move that follows the manual of 0579392 would stop at it, and its calls would fail after `RejectionTimeout`.
-- **Test:** `testdata/bugs/remaining/shard-moves-before-its-rows`.
+- **Test:** `testdata/bugs/shards/shard-moves-before-its-rows`.
 
 **Since then.** [A shard never changes its instance](../fixed-shards.md). The script now requires the refusal of that directory, and checks every row.

@@ -21,5 +21,5 @@ The rule applies while any record that delays a release waits for a signal or a 
 **Cost and limits.** More calls run on the old owner before the release. If a wait exceeds the first stall timeout, 14 s by default, new waiting runs are accepted,
 and the move takes a multiple of that wait. It cannot end while each new run needs a later call of its own method, since the two cannot be told apart before they run.
 
-**Tests.** `TestOldOwnerRejectsNewParentOfRunThatWaitsForSignal` and `testdata/bugs/waits/signal-child-starves-shard-move` failed without the fix.
+**Tests.** `TestOldOwnerRejectsNewParentOfRunThatWaitsForSignal` and `testdata/bugs/shards/signal-child-starves-shard-move` failed without the fix.
 `TestSenderAdmissionServesSendersAndEndsRelease` checks that the rule terminates.

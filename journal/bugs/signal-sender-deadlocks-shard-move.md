@@ -9,4 +9,4 @@
   are examined. A sender is still rejected if it has the method of a waiting run, or a key in another moving shard: accepting those would let new
   calls keep shards for ever. [A later rule](signal-child-starves-shard-move.md) has replaced this one.
 - **Test:** `TestOldOwnerAcceptsCallThatMaySendAwaitedSignal`.
-  That and `testdata/bugs/records/signal-sender-deadlocks-shard-move` failed without the fix.
+  That and `testdata/bugs/shards/signal-sender-deadlocks-shard-move` failed without the fix.

@@ -9,4 +9,4 @@
   The same list now serves children, whose parent saved only the first 256 lost signals. That change has no test of its own.
 - **Cost:** The transaction of a re-drive copies those signals.
 - **Limit:** It needs format 7. A call that continues no steps still drops the signals that had not reached its run, since programs were told to send those again.
-- **Test:** `TestNextRedriveGetsSignalsOfRefusedRedrive` and `testdata/bugs/remaining/signal-to-refused-redrive-is-lost` fail without the fix.
+- **Test:** `TestNextRedriveGetsSignalsOfRefusedRedrive` and `testdata/bugs/redrive/signal-to-refused-redrive-is-lost` fail without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** Once parked attempts have 32 MiB of requests, a further one with over 8 KiB ends at its wait, and is replayed afterwards.
 - **Cost and limits:** Those replays. A wait whose context has a deadline still keeps its goroutine, since a replay would start that timeout again.
 - **Test:** `TestSleepingAttemptsAreLimitedInBytes`.
-  That and `testdata/bugs/remaining/sleeping-runs-keep-requests-in-memory` failed without the fix.
+  That and `testdata/bugs/calls/sleeping-runs-keep-requests-in-memory` failed without the fix.

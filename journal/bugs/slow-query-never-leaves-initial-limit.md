@@ -5,5 +5,5 @@
 - **Cause:** `queryAdmission` starts with 8 handlers, and only a response raises that. It admitted the oldest waiter, which by then had too little time left to produce one.
 - **Fix:** After an interrupted handler, it admits the newest waiter until [the next response](cancelled-query-starves-waiters.md). 1,117 of 1,200 succeeded in one run.
 - **Not chosen:** Letting the first response replace the estimate would admit 64 large responses after one small one.
-- **Tests:** `TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse`, which fails if the order is never reversed, and `testdata/bugs/operator/slow-query-never-leaves-initial-limit`.
+- **Tests:** `TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse`, which fails if the order is never reversed, and `testdata/bugs/calls/slow-query-never-leaves-initial-limit`.
 - **Cost:** Under a lasting overload, the oldest queries are the ones that time out. Those that arrive in the first two seconds can still fail, which they did not at 0579392.

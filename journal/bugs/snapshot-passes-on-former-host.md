@@ -7,5 +7,5 @@
   as if the process had stopped and the volume had never left, and the peers are silent in both histories. Waiting in both would stop each restart during a peer's outage.
 - **Other evidence:** The inode's change time is restored with a block snapshot. A mount id changes with each new container, where the proof must hold, and not if the host
   keeps a shared volume mounted. An expiry of the proof only narrows the window, and depends on a clock.
-- **Test:** `testdata/bugs/remaining/snapshot-passes-on-former-host`.
+- **Test:** `testdata/bugs/replication/snapshot-passes-on-former-host`.
 - **Outcome:** It is a [limit](../../docs/guarantees.md#the-limit-of-g8). A single copy needs `replicas: 1`, and the script asserts that default.

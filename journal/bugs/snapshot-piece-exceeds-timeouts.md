@@ -10,4 +10,4 @@
 - **Bound:** The script's snapshot puts 790 KB on the link, which needs 126 of its 150 s at 50 kbit/s. An idle service of three nodes sends a fourth 3.05 KB/s in 22 packets, which is half of that link.
   So perfect pacing of the snapshot would need 250 s. In one trace the link's queue held 2.6 s from the first seconds on, the node gave up a connection as broken, and had an empty replica only after 40 s.
   Passing needs a third of today's reports and heartbeats on such a link, and so longer timeouts for it.
-- **Test:** `testdata/bugs/remaining/snapshot-piece-exceeds-timeouts`, which is expected to fail.
+- **Test:** `testdata/bugs/replication/snapshot-piece-exceeds-timeouts`, which is expected to fail.

@@ -10,4 +10,4 @@
   That was not traced. Its result varies, so CI runs only the slower case below.
 - **Later:** The window [follows the queueing delay](snapshot-piece-exceeds-timeouts.md). The script then passed in 3 of 3 runs on four cores that were busy with other runs.
 - **Cost:** None measured. The receiver needs the fix, and links on which [one piece exceeds a timeout](snapshot-piece-exceeds-timeouts.md) still fail.
-- **Tests:** `TestSnapshotFinishesOnSlowLink`, seen failing without the fix, and `testdata/bugs/remaining/snapshot-restarts-on-slow-link`. The stalled leader has no test of its own.
+- **Tests:** `TestSnapshotFinishesOnSlowLink`, seen failing without the fix, and `testdata/bugs/replication/snapshot-restarts-on-slow-link`. The stalled leader has no test of its own.

@@ -5,4 +5,4 @@
 - **Cause:** The command looks for the cause on the nodes only if the instance has replicas.
 - **Fix:** A node's admin server adds its own problem with an instance to that error, so every command shows it.
 - **Cost:** None.
-- **Tests:** `TestStatusNamesFenceOfSingleCopy` and `testdata/bugs/operator/status-hides-fenced-single-copy`. Both were seen failing without the fix.
+- **Tests:** `TestStatusNamesFenceOfSingleCopy` and `testdata/bugs/recovery/status-hides-fenced-single-copy`. Both were seen failing without the fix.

@@ -6,6 +6,6 @@
 - **Why no admission rule fixes it:** The kernel does not read requests, so a sender and a new waiter are indistinguishable until they run. Rejecting both leaves the open runs waiting,
   and accepting both adds runs. A fix would have to move open runs and their steps between databases, which was not attempted.
 - **Workaround:** Stop the calls that start such runs, or send the signal from another method.
-- **Test:** `testdata/bugs/remaining/steady-same-method-senders-starve-shard-move`, whose control stops the traffic.
+- **Test:** `testdata/bugs/shards/steady-same-method-senders-starve-shard-move`, whose control stops the traffic.
 
 **Since then.** [A shard never changes its instance](../fixed-shards.md). The script now requires the refusal of that directory, and checks every row.

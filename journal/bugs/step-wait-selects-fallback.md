@@ -6,4 +6,4 @@
 - **Fix:** A wait that returns `redrive_refused` for a child fails the run on any goroutine, and ends a parked wait of the handler.
 - **Cost:** One map entry for each child of an attempt.
 - **Limit:** In a step or another goroutine, a wait that returns a status instead of the error does not fail the run. No wait does without the handler's context.
-- **Test:** `TestRefusedChildFailsParentWithoutFallback/step` fails without the fix. `testdata/bugs/last/step-wait-selects-fallback` is the tester's case.
+- **Test:** `TestRefusedChildFailsParentWithoutFallback/step` fails without the fix. `testdata/bugs/cancels/step-wait-selects-fallback` is the tester's case.

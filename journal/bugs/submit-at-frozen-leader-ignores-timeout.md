@@ -11,4 +11,4 @@
   can now have an unknown outcome. It still waits for its own function, and a lookup waits for a disk read that it has begun.
   Under load, a frozen disk can still [stop the whole process](frozen-disk-stops-whole-process.md).
 - **Test:** `TestRequestInStalledCommitEndsWithItsContext`, `TestRequestInStalledCommitContinuesAtNextLeader`, `TestUpdateInStalledCommitEndsWithItsContext`
-  and `testdata/bugs/remaining/submit-at-frozen-leader-ignores-timeout`. Each failed without the fix.
+  and `testdata/bugs/replication/submit-at-frozen-leader-ignores-timeout`. Each failed without the fix.

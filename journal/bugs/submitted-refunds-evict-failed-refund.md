@@ -6,4 +6,4 @@
 - **Rejected:** Evicting done refunds first. Once failures fill the log, each would be evicted at once, and the re-drives that look it up would be refused.
 - **Fix:** They have a second log in the same table, with the offsets from 2^61. Each log is bounded by `FailureRetentionBytes`. Only format 7 has such calls.
 - **Cost:** The retained records can take twice `FailureRetentionBytes`.
-- **Test:** `TestDoneCompensationsHaveSeparateSizeLimit` and `testdata/bugs/remaining/submitted-refunds-evict-failed-refund` fail without the fix.
+- **Test:** `TestDoneCompensationsHaveSeparateSizeLimit` and `testdata/bugs/cancels/submitted-refunds-evict-failed-refund` fail without the fix.

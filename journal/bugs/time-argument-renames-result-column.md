@@ -5,4 +5,4 @@
 - **Cause:** SQLite names a column without an alias by its text.
 - **Fix:** Only the text of an argument changes now: [c19-timestamp-comparison.md](c19-timestamp-comparison.md). A renumbered parameter, as in `SELECT :name`,
   also gets its spelling back in the name.
-- **Test:** `TestResultColumnIsNamedByItsOriginalText`, and `testdata/bugs/values/time-argument-renames-result-column`.
+- **Test:** `TestResultColumnIsNamedByItsOriginalText`, and `testdata/bugs/sql/time-argument-renames-result-column`.

@@ -6,5 +6,5 @@
 - **Earlier attempt:** A rewrite of the comparison gave the right rows, but lost indexes, and was undone: [c19-timestamp-comparison.md](c19-timestamp-comparison.md).
   A second rewrite, c200bfd7, [was undone too](timestamp-default-removes-index-of-other-table.md).
 - **Fix:** A time is bound in the text of `CURRENT_TIMESTAMP`: [sql-times.md](../sql-times.md).
-- **Refused** in a database of an earlier release until `ConvertTimes`: `testdata/bugs/remaining/unconverted-time-equality-misses-row`.
-- **Test:** `TestPlainTimeComparesLikeANumber`, and `testdata/bugs/remaining/time-equality-misses-current-timestamp`.
+- **Refused** in a database of an earlier release until `ConvertTimes`: `testdata/bugs/upgrades/unconverted-time-equality-misses-row`.
+- **Test:** `TestPlainTimeComparesLikeANumber`, and `testdata/bugs/sql/time-equality-misses-current-timestamp`.

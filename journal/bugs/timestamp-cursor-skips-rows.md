@@ -6,4 +6,4 @@
 - **Earlier attempt:** A rewrite of the comparison gave the right rows, but lost indexes, and was undone: [c19-timestamp-comparison.md](c19-timestamp-comparison.md).
   A second rewrite, c200bfd7, [was undone too](timestamp-default-removes-index-of-other-table.md).
 - **Fix:** A time is bound in the text of `CURRENT_TIMESTAMP`: [sql-times.md](../sql-times.md).
-- **Test:** `TestPlainTimeComparesLikeANumber`, and `testdata/bugs/disks/timestamp-cursor-skips-rows`.
+- **Test:** `TestPlainTimeComparesLikeANumber`, and `testdata/bugs/sql/timestamp-cursor-skips-rows`.

@@ -5,4 +5,4 @@
 - **Cause:** c200bfd7 rewrote comparisons of columns with that default, and chose the columns by name alone. The rewritten forms use other indexes.
 - **Fix:** c200bfd7 is undone. A restriction to the column's own table was not attempted: it would leave that table slow, and [its cursor wrong](timestamp-cursor-repeats-rows.md).
 - **Cost:** [Equality](time-equality-misses-current-timestamp.md) and [cursors](timestamp-cursor-skips-rows.md) on such columns were open again, until [the text changed](../sql-times.md).
-- **Test:** `testdata/bugs/queries/timestamp-default-removes-index-of-other-table`.
+- **Test:** `testdata/bugs/sql/timestamp-default-removes-index-of-other-table`.

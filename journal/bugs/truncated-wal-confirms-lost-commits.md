@@ -8,4 +8,4 @@
 
 **Costs and limits.** One read of 32 bytes per commit. The commits that the truncation has destroyed stay lost. A [later fix](wal-truncated-to-header-loses-commits.md) detects a truncation that keeps the header. The guarantees assume no such writer.
 
-**Tests.** `TestEmptiedWALStopsWriter` and `testdata/bugs/upgrades/truncated-wal-confirms-lost-commits`, both seen failing without the fix.
+**Tests.** `TestEmptiedWALStopsWriter` and `testdata/bugs/storage/truncated-wal-confirms-lost-commits`, both seen failing without the fix.

@@ -6,4 +6,4 @@
 - **Fix:** The record's unused bytes now hold 12 bytes per block, from which `Open` restores one 8-byte word in every block, beside one whole block. The hash of the
   commit confirms the result. That covers writes of up to 338 blocks, in a sole voter's log too. Wider damage [is open](two-zeroed-blocks-drop-last-commit.md).
 - **Cost:** One further XOR over each commit of a single copy, and no further I/O.
-- **Tests:** `TestRecordRepairsOneWordInEachBlock`, and `testdata/bugs/remaining/two-damaged-blocks-drop-last-commit`, which was seen failing without the fix.
+- **Tests:** `TestRecordRepairsOneWordInEachBlock`, and `testdata/bugs/storage/two-damaged-blocks-drop-last-commit`, which was seen failing without the fix.

@@ -7,5 +7,5 @@
   which `TestTwoSimultaneousMovesContinueOpenCall` showed, so it was discarded.
 - **No fix is possible** while such moves need no command. The originals may or may not have run after the copies were made. Neither changes a byte of the copies, the
   originals are gone, and no third process has met them. A rule for copies with an open call does not help, since a move continues open calls.
-- **Test:** `testdata/bugs/remaining/two-file-copies-repeat-call`.
+- **Test:** `testdata/bugs/recovery/two-file-copies-repeat-call`.
 - **Outcome:** Fixed by [one commit path](../one-commit-path.md): a copied directory is refused, and a copied file counts as a backup, which confirms no other.

@@ -7,4 +7,4 @@
   the records that the higher ones have left. The script's shard was released after 3.8 s.
 - **Cost:** A move with all four ranks can last two more lifetimes of a record.
 - **Limit:** By analysis, two waiting methods of one rank remain like [senders of the same method](steady-same-method-senders-starve-shard-move.md), and so does a sender of a higher rank than its receiver.
-- **Tests:** Two mixes of `TestSenderAdmissionServesSendersAndEndsRelease`, seen failing with the former ranks, and `testdata/bugs/windows/two-receiving-senders-stall-shard-move`.
+- **Tests:** Two mixes of `TestSenderAdmissionServesSendersAndEndsRelease`, seen failing with the former ranks, and `testdata/bugs/shards/two-receiving-senders-stall-shard-move`.

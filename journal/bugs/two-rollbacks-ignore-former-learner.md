@@ -10,5 +10,5 @@
   The two nodes then have equal disks, no proof, the same directory and a silent third node, and the clock does not differ if the power stays off as long. G9 requires a commit in the first, and any answer is stale in the second.
   The second has lost a majority of the disks, which is [the limit of G8](../../docs/guarantees.md#the-limit-of-g8).
 - **Fixed part:** They now wait for a third node [that is running](rolled-back-voters-outrun-running-learner.md).
-- **Test:** `testdata/bugs/remaining/two-rollbacks-ignore-former-learner`.
+- **Test:** `testdata/bugs/replication/two-rollbacks-ignore-former-learner`.
 - **Outcome:** Fixed: [a cold start](../cold-start.md) needs every copy, at the price of that wait.

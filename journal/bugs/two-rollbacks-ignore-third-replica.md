@@ -14,4 +14,4 @@ of the record with DNS. The names come from the directory, since the old record 
 **Limit.** A rollback of two disks to a time at which the third [was a learner](two-rollbacks-ignore-former-learner.md) looks exactly like a reboot after a demotion. DNS needed [a second fix](dns-pair-rollback-loses-row.md).
 Replication tolerates the rollback of a minority only.
 
-**Tests.** `TestRolledBackPairWaitsForThirdNode`, seen failing without the fix, and `testdata/bugs/remaining/two-rollbacks-ignore-third-replica`.
+**Tests.** `TestRolledBackPairWaitsForThirdNode`, seen failing without the fix, and `testdata/bugs/replication/two-rollbacks-ignore-third-replica`.

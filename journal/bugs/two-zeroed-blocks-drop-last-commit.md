@@ -7,5 +7,5 @@
 - **Failed attempts:** Refusing a commit that differs from an intact parity record beyond repair also refuses plain power losses: `TestEveryCommitSurvivesPowerLossOnSystemFiles` failed
   5 of 5 runs. A second sync for the marker [fails two tests of goodput](a23-damaged-wal-commit-is-dropped.md).
 - **Not attempted:** Holding each commit's results until the next sync. It would close this, and add a sync to the latency of every commit.
-- **Test:** `testdata/bugs/remaining/two-zeroed-blocks-drop-last-commit`.
+- **Test:** `testdata/bugs/storage/two-zeroed-blocks-drop-last-commit`.
 - **Outcome:** Fixed by a synced marker batch, as part of [one commit path](../one-commit-path.md).

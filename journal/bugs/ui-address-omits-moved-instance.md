@@ -8,4 +8,4 @@
 
 **Costs and limits.** A node of 0579392 cannot list the other instances, which the page says.
 
-**Tests.** `TestPageOfAddressFollowsFailover`, and `testdata/bugs/embedding/ui-address-omits-moved-instance`, which was seen failing without the fix.
+**Tests.** `TestPageOfAddressFollowsFailover`, and `testdata/bugs/calls/ui-address-omits-moved-instance`, which was seen failing without the fix.

@@ -6,6 +6,6 @@
 - **Cause:** Only the old owner may run the descendant, and the caller has no address for it and accepts no connection from it.
 - **Fix:** Open, and not attempted. The caller would have to trust an instance that its directory has removed, or the new owner would have to run a call beside the old one.
   The documented order of a move and of a removal avoids it.
-- **Test:** `testdata/bugs/remaining/unlisted-holder-blocks-shard-move`.
+- **Test:** `testdata/bugs/shards/unlisted-holder-blocks-shard-move`.
 
 **Since then.** [A shard never changes its instance](../fixed-shards.md). The script now requires the refusal of that directory, and checks every row.

@@ -8,4 +8,4 @@
 - **Cost and limits:** Two atomic operations per transaction. A single copy can now return `ErrCommitUnknown` too. An `Update` still waits for its own
   function. A [stalled disk](submit-at-frozen-leader-ignores-timeout.md) was fixed later.
 - **Test:** `TestUpdateReturnsWhileLaterFunctionOfItsBatchBlocks`.
-  That and `testdata/bugs/remaining/update-in-blocked-batch-ignores-context` failed without the fix.
+  That and `testdata/bugs/calls/update-in-blocked-batch-ignores-context` failed without the fix.

@@ -9,4 +9,4 @@
   to add no hook in that deploy, stays.
 - **Cost:** Such a hook shows two failures too many. If an old node finishes the child before its `Start`, it reports a missing `OnResult` until an
   upgraded node runs the instance.
-- **Test:** `testdata/bugs/remaining/upgrade-drops-new-compensation` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/upgrade-drops-new-compensation` asserts the refusal, and that no call is lost.

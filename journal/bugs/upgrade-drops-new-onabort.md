@@ -9,4 +9,4 @@
 - **Why no fix is possible afterwards:** The hook needs that request and those steps, and a cancelled run is closed alike whether or not the hook ran.
   Running it later would repeat it for each service that has it in both releases. No message of 0579392 lists its hooks, so the only safe wait is to start
   no run of any method with `OnAbort` before the last node is upgraded. That stops those methods in every plain upgrade, and for as long as a canary runs.
-- **Test:** `testdata/bugs/remaining/upgrade-drops-new-onabort` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/upgrade-drops-new-onabort` asserts the refusal, and that no call is lost.

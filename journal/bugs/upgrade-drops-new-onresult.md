@@ -11,4 +11,4 @@
   both releases. Holding each such `Submit` until the upgrade ends would stop those services for their whole rollout.
 - **Not attempted:** 0579392 clears the marker if it runs the hook. So a scan after the upgrade could find the calls that a new leader stored and an old
   one finished without it. That covers only calls that are open across such a failover, and the upgrade step would stay.
-- **Test:** `testdata/bugs/remaining/upgrade-drops-new-onresult` asserts the refusal, and that no call is lost.
+- **Test:** `testdata/bugs/upgrades/upgrade-drops-new-onresult` asserts the refusal, and that no call is lost.

@@ -7,4 +7,4 @@
 - **Fix:** A takeover ranks the steps that have no sequence. The rank is in `Step.Duration`, which 0579392 stores and ignores for a `Do` or a child.
 - **Cost:** None.
 - **Limit:** A [takeover on a 0579392 node](old-takeover-suspends-redrive.md) ranks nothing.
-- **Test:** `TestTakeoverOfEarlierFormatOrdersStepsOfTwoExecutables` fails without the fix. `testdata/bugs/ledger/upgrade-suspends-redrive` is the case.
+- **Test:** `TestTakeoverOfEarlierFormatOrdersStepsOfTwoExecutables` fails without the fix. `testdata/bugs/upgrades/upgrade-suspends-redrive` is the case.

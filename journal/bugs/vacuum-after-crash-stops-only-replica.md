@@ -6,4 +6,4 @@
 - **Rejected:** Removing `PATH-closed` at each start would make the file start a new group. After a crash, the log can have confirmed commits that the file lacks.
 - **Fix:** The refusal stays, and now names `callkernel adopt`.
 - **Cost:** The instance waits for the operator.
-- **Test:** `testdata/bugs/files/vacuum-after-crash-stops-only-replica`, which follows that advice.
+- **Test:** `testdata/bugs/storage/vacuum-after-crash-stops-only-replica`, which follows that advice.

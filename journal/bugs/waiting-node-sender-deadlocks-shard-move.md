@@ -5,4 +5,4 @@
 - **Cause:** The old owner saw only the signals of its own transactions. It took the approving method for a receiver, which only a stall admits, together with new bookings.
 - **Fix:** A signal or cancel through a `Node` reports the method of its attempt as a sender.
 - **Limit:** A method that waits, and sends with an unrelated context or through another method, is still not recognized.
-- **Test:** `testdata/bugs/handoff/waiting-node-sender-deadlocks-shard-move`. It has no Go test.
+- **Test:** `testdata/bugs/shards/waiting-node-sender-deadlocks-shard-move`. It has no Go test.

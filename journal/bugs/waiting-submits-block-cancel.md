@@ -12,4 +12,4 @@ requests still failed. Each kind of request now has its own window, with which t
 
 **Cost and limits.** The bound of 64 MiB applies per window. A new `Submit` to that instance still queues behind first attempts, by analysis for a second per 2,048.
 
-**Tests.** `TestFullSubmissionWindowDelaysNoOtherRequestKind`, which failed without the fix, and `testdata/bugs/waits/waiting-submits-block-cancel`.
+**Tests.** `TestFullSubmissionWindowDelaysNoOtherRequestKind`, which failed without the fix, and `testdata/bugs/shards/waiting-submits-block-cancel`.

@@ -6,4 +6,4 @@
 - **Fix:** Each commit also reads the end of the previous one, and stops the kernel with `ErrSyncFailed` if that has become zeros. The check now follows the commit's
   write, so a truncation cannot fall between them. The commits that the truncation itself has destroyed stay lost.
 - **Cost:** One further read of 16 bytes per commit of a single copy.
-- **Tests:** `TestWALTruncatedAfterItsHeaderStopsWriter` and `testdata/bugs/remaining/wal-truncated-to-header-loses-commits`, both seen failing without the fix.
+- **Tests:** `TestWALTruncatedAfterItsHeaderStopsWriter` and `testdata/bugs/storage/wal-truncated-to-header-loses-commits`, both seen failing without the fix.

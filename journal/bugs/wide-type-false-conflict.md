@@ -9,4 +9,4 @@
   tester `clients`).
 - **Cost:** These requests are stored until their keys expire.
 - **Test:** `TestWideRequestMatchesAfterRetentionAndAChangeOfItsType`, `TestWrappedRequestMatchesAfterRetentionAndAnAddedField`, and
-  `testdata/bugs/remaining/wide-type-false-conflict`.
+  `testdata/bugs/payloads/wide-type-false-conflict`.

@@ -9,4 +9,4 @@
 - **Review:** The argument holds for one machine, which has no other clock. With replicas, a majority of the nodes' clocks could outvote one, which was
   not attempted. Timers would need it as much as ticks, and G6 leaves the time of both to the clock.
 - **Default:** It is a limit. Ticks [ignore a forward step](../deadline-clock.md) until it has lasted 10 minutes, and the script asserts that.
-- **Test:** `testdata/bugs/replays/wrong-clock-fires-all-ticks-early`.
+- **Test:** `testdata/bugs/calls/wrong-clock-fires-all-ticks-early`.

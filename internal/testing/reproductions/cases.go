@@ -11,6 +11,7 @@ import (
 
 const (
 	casesDirectory      = "testdata/bugs"
+	harnessDirectory    = casesDirectory + "/harness"
 	knownIssuesPath     = "docs/known-issues.md"
 	scriptName          = "run.sh"
 	knownIssuesSelector = "known-issues"
@@ -50,7 +51,7 @@ func listCases(module fs.FS, selectors []string, includesControls bool) ([]testC
 		isSelected := slices.ContainsFunc(selectors, func(selector string) bool {
 			return strings.Contains(current.directory, selector) || isKnownIssue && selector == knownIssuesSelector
 		})
-		if path.Base(current.directory) == "harness" || len(selectors) > 0 && !isSelected {
+		if path.Dir(current.directory) == harnessDirectory || len(selectors) > 0 && !isSelected {
 			continue
 		}
 		if isKnownIssue {

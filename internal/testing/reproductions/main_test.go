@@ -15,7 +15,7 @@ func TestOnlyKnownIssuesAreExpectedToFail(t *testing.T) {
 		knownIssuesPath: {Data: []byte("# Known issues\n[test](../testdata/bugs/a/open), unlike testdata/bugs/a/fixed\n")},
 
 		"testdata/bugs/a/fixed/run.sh":   {},
-		"testdata/bugs/a/harness/run.sh": {},
+		"testdata/bugs/harness/a/run.sh": {},
 		"testdata/bugs/a/open/run.sh":    {},
 	}
 	cases, err := listCases(module, nil, false)

@@ -1,7 +1,7 @@
 """A booking has called DisableCancel, and waits for a child with its routing key. The operator cancels by that key.
 In the control, the filter omits the child."""
 import os, sys
-sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "..", "undoing", "harness"))
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "..", "harness", "undoing"))
 from cluster import IS_CONTROL
 from connector_cluster import run_case
 from listings import cancel_unless_protected

@@ -1,0 +1,68 @@
+package main
+
+// This file replaces node.go of harness/procedures.
+
+import (
+	"context"
+	"errors"
+
+	ck "github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/admin"
+)
+
+var errUnsupported = errors.New("this harness does not support the operation")
+
+func openNode(ctx context.Context, directory *ck.Directory) process {
+	node, err := ck.OpenNode(ctx, ck.NodeConfig{
+		Name: *nodeName, DataDirectory: *nodeName, Directory: directory, Insecure: true, Retention: *retention, Setup: registerHandlers,
+	})
+	exitOnError(err)
+	_, err = admin.StartNode(node, admin.Options{AllowAnonymous: true})
+	exitOnError(err)
+	listKernels = node.ListKernels
+	return node
+}
+
+// registerHandlers registers "charge", "flow", "hold", whose OnResult hook calls payments.charge, and "refund", which first executes
+// Request.Padding as SQL. A "flow" without steps calls payments.charge with CallAndWait and the run's idempotency key.
+func registerHandlers(ctx context.Context, k *ck.Kernel) error {
+	charge := methods["payments.charge"]
+	for _, name := range []string{"charge", "hold", "refund"} {
+		methods[*serviceName+"."+name].HandleTx(k, func(ctx context.Context, tx *ck.Tx, request Request) (string, error) {
+			if name == "refund" {
+				if _, err := tx.ExecContext(ctx, request.Padding); err != nil {
+					return "", ck.Permanent(err)
+				}
+			}
+			return insertEffect(ctx, tx, name, request)
+		})
+	}
+	methods["booking.hold"].OnResult(k, func(ctx context.Context, tx *ck.Tx, result ck.Result[Request, string]) (err error) {
+		if result.State == ck.StateDone {
+			_, err = charge.Call(ctx, tx, Request{Token: result.Request.Token}, buildRoutingOption(result.Request))
+		}
+		return err
+	})
+	methods[*serviceName+".flow"].Handle(k, func(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
+		err := executeSteps(ctx, run, request.Steps, nil)
+		if len(request.Steps) == 0 {
+			_, err = charge.CallAndWait(ctx, k, Request{Token: request.Token}, buildRoutingOption(request), ck.WithIdempotencyKey(run.IdempotencyKey()))
+		}
+		if err != nil {
+			return nil, err
+		}
+		return func(ctx context.Context, tx *ck.Tx) (string, error) { return insertEffect(ctx, tx, "flow", request) }, nil
+	})
+	return k.Update(ctx, func(ctx context.Context, tx *ck.Tx) error {
+		_, err := tx.ExecContext(ctx, schema)
+		return err
+	})
+}
+
+func buildLabelOptions(map[string]string) []ck.CallOption { return nil }
+
+func sendSignal(context.Context, *ck.Tx, ck.CallID, command) error { return errUnsupported }
+
+func executeSelectStep(context.Context, *ck.Run, Step, *[]string) error { return errUnsupported }
+
+func executeNodeCommand(context.Context, command, ck.CallID) (any, error) { return nil, errUnsupported }

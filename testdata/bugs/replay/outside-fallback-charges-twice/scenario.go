@@ -1,0 +1,1 @@
+../../harness/retries/fallbacks.go
