@@ -4,7 +4,7 @@
 - **Symptom:** After 64 responses of one byte, 64 concurrent ones of 16 MiB raised the peak RSS by 3,224 to 4,346 MiB.
 - **Cause:** The estimate was small, so all 64 handlers started before the first large response was known. Each held its value and the codec's copies of it.
 - **Rule:** Only a burst's own responses raise its concurrency above 8, by one each. The allowance falls again with the number of running handlers. The same burst then took 721 MiB, in one run.
-- **Cost:** Slow start alone would time out a burst of slow queries. So a query waits for it at most 1 s, or twice the handler's last duration, and at most a quarter of its timeout.
+- **Cost:** Slow start alone would time out a burst of slow queries. So a query waits for it at most 1 s, or twice the handler's last duration, and at most a quarter of what that duration leaves of its timeout.
   A burst whose first large response takes longer is admitted as before. Each query reads the clock twice more.
 
 | Other option | Outcome |

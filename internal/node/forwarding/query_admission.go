@@ -52,7 +52,13 @@ func (a *queryAdmission) hasCapacity(isOverdue bool) bool {
 	return int64(a.runningCount)*int64(a.estimateBytes) < maxRunningResponseBytes && (isOverdue || a.runningCount < minRunningQueryCount+a.extraCount)
 }
 
-// acquireSlot returns the error of ctx, or nil, which releaseSlot must follow. A burst delays the query by at most a quarter of timeout.
+// getBurstDelay returns how long a query waits for the responses of its burst: at most a quarter of the part of timeout that
+// its handler does not need. After a longer delay it would time out, and no response would ever raise extraCount.
+func (a *queryAdmission) getBurstDelay(timeout time.Duration) time.Duration {
+	return min(max(minBurstDelay, 2*a.lastDuration), max(timeout-a.lastDuration, 0)/4)
+}
+
+// acquireSlot returns the error of ctx, or nil, which releaseSlot must follow.
 func (a *queryAdmission) acquireSlot(ctx context.Context, scheduler base.Scheduler, timeout time.Duration) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -62,7 +68,7 @@ func (a *queryAdmission) acquireSlot(ctx context.Context, scheduler base.Schedul
 	}
 	waiter := &queryWaiter{signal: scheduler.NewSignal(), isWaiting: true}
 	element := a.waiters.PushBack(waiter)
-	defer scheduler.AfterFunc(min(max(minBurstDelay, 2*a.lastDuration), timeout/4), func() {
+	defer scheduler.AfterFunc(a.getBurstDelay(timeout), func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		if waiter.isOverdue = true; waiter.isWaiting && a.hasCapacity(true) {

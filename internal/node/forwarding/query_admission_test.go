@@ -47,7 +47,7 @@ func TestNewestQueryIsAdmittedFromAnInterruptionUntilTheNextResponse(t *testing.
 func fillAdmission(admission *queryAdmission) (count int) {
 	endedCtx, cancel := context.WithCancel(context.Background())
 	cancel()
-	for count < 100 && admission.acquireSlot(endedCtx, system.NewScheduler(), time.Hour) == nil {
+	for count < 100 && admission.acquireSlot(endedCtx, system.NewScheduler(), 24*time.Hour) == nil {
 		count++
 	}
 	return count
@@ -69,4 +69,17 @@ func TestBurstAfterSmallResponsesGrowsOnlyWithItsOwnResponses(t *testing.T) {
 	require.NoError(t, admission.acquireSlot(t.Context(), system.NewScheduler(), time.Millisecond), "a quarter of its timeout has passed")
 	respond(maxResponseEstimateBytes)
 	require.Zero(t, fillAdmission(admission))
+}
+
+func TestBurstDelayLeavesTheHandlerItsDuration(t *testing.T) {
+	for _, test := range []struct{ lastDuration, timeout, expectedDelay time.Duration }{
+		{lastDuration: time.Millisecond, timeout: time.Minute, expectedDelay: minBurstDelay},
+		{lastDuration: 3 * time.Second, timeout: time.Minute, expectedDelay: 6 * time.Second},
+		{lastDuration: 800 * time.Millisecond, timeout: time.Second, expectedDelay: 50 * time.Millisecond},
+		{lastDuration: 2 * time.Second, timeout: time.Second, expectedDelay: 0},
+	} {
+		admission := newQueryAdmission()
+		admission.recordResponse(1, test.lastDuration)
+		require.Equal(t, test.expectedDelay, admission.getBurstDelay(test.timeout), "%+v", test)
+	}
 }
