@@ -137,6 +137,27 @@ func (c instanceClient) getManifest(ctx context.Context, b baseName) (loaded man
 	return loaded, nil
 }
 
+// checkParts passes the parts of b to visit, and fails with CodeCorrupt unless each is listed.
+func (c instanceClient) checkParts(ctx context.Context, b baseName, visit func(part Object) error) error {
+	loaded, err := c.getManifest(ctx, b)
+	if err != nil {
+		return err
+	}
+	count := 0
+	for object, err := range c.listObjects(ctx, c.formatCopyPrefix(b), "") {
+		if err == nil && object.Name == c.formatPartName(b, count) {
+			count, err = count+1, visit(object)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if count < loaded.countParts() {
+		return newMissingObjectError(c.formatPartName(b, count))
+	}
+	return nil
+}
+
 func (c instanceClient) getSegment(ctx context.Context, name segmentName) (loaded segment, err error) {
 	err = c.getContent(ctx, c.formatSegmentName(name), &loaded)
 	return loaded, err

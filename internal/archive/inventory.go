@@ -84,7 +84,7 @@ func (s *inventoryBuilder) noteProblem(err error) error {
 func (s *inventoryBuilder) addHistory(ctx context.Context, bases []baseName) error {
 	var complete []baseName
 	for _, b := range bases {
-		if err := s.checkParts(ctx, b); err == nil {
+		if err := s.client.checkParts(ctx, b, func(part Object) error { return s.addObject(ctx, part) }); err == nil {
 			complete = append(complete, b)
 		} else if err := s.noteProblem(err); err != nil {
 			return err
@@ -132,27 +132,6 @@ func (s *inventoryBuilder) addPeriod(run segmentName, bases []baseName) {
 	s.Periods = append(s.Periods, Period{
 		From: bases[0].time.Time(), Until: max(run.time, bases[0].time, idleMark.time).Time(), History: run.history.ordinal, Bases: len(bases),
 	})
-}
-
-// checkParts fails with CodeCorrupt unless each part of b is listed.
-func (s *inventoryBuilder) checkParts(ctx context.Context, b baseName) error {
-	loaded, err := s.client.getManifest(ctx, b)
-	if err != nil {
-		return err
-	}
-	count := 0
-	for object, err := range s.client.listObjects(ctx, s.client.formatCopyPrefix(b), "") {
-		if err == nil && object.Name == s.client.formatPartName(b, count) {
-			count, err = count+1, s.addObject(ctx, object)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if count < loaded.countParts() {
-		return newMissingObjectError(s.client.formatPartName(b, count))
-	}
-	return nil
 }
 
 func (s *inventoryBuilder) addObject(ctx context.Context, object Object) error {

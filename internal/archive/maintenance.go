@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -18,6 +17,8 @@ var errOtherWriter = errors.New("another deployment with the same lock writes to
 type maintenanceResult struct {
 	knownBase *baseName
 	bases     []baseName
+	// damage says why knownBase cannot be restored, or is nil.
+	damage error
 }
 
 func (s *Shipper) getMaintenanceInterval() time.Duration {
@@ -36,7 +37,7 @@ func (s *Shipper) superviseMaintenance() {
 		s.isMaintaining = s.isMaintaining || isDue
 	})
 	if result != nil && s.chain != nil && s.chain.base != nil && s.chain.base == result.knownBase {
-		s.checkBases(result.bases)
+		s.checkBases(result.bases, result.damage)
 	}
 	if !isDue {
 		return
@@ -52,10 +53,10 @@ func (s *Shipper) superviseMaintenance() {
 }
 
 // checkBases drops a chain that a restore would no longer find.
-func (s *Shipper) checkBases(bases []baseName) {
+func (s *Shipper) checkBases(bases []baseName, damage error) {
 	switch {
-	case !slices.ContainsFunc(bases, s.chain.hasBase):
-		s.logger.Warn("the archive has lost the base copy of the instance, so another follows")
+	case damage != nil:
+		s.logger.Warn("the archive has lost objects of the instance's base copy, so another follows", "error", damage)
 		s.hasLostEntries = true
 	case bases[len(bases)-1].history == s.chain.history:
 		return
@@ -68,18 +69,37 @@ func (s *Shipper) runMaintenance(ctx context.Context, knownBase *baseName) error
 	if err != nil {
 		return err
 	}
-	s.archiver.update(func() { s.maintenance = &maintenanceResult{knownBase, bases} })
-	if knownBase != nil && len(bases) > 0 && bases[len(bases)-1].history.compare(knownBase.history) > 0 {
+	var damage error
+	hasOtherWriter := knownBase != nil && len(bases) > 0 && bases[len(bases)-1].history.compare(knownBase.history) > 0
+	if knownBase != nil && !hasOtherWriter {
+		if damage = s.client.checkBase(ctx, *knownBase); damage != nil && base.GetCode(damage) != base.CodeCorrupt {
+			return damage
+		}
+	}
+	s.archiver.update(func() { s.maintenance = &maintenanceResult{knownBase, bases, damage} })
+	if hasOtherWriter {
 		return errOtherWriter
+	} else if damage != nil {
+		return nil // A restore needs the earlier bases until the next one is stored.
 	}
 	cutoff, err := s.pruneMarks(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.client.pruneHistories(ctx, bases, cutoff, s.archiver.options.Scheduler.Now().Wall); err != nil {
+	if err := s.client.pruneHistories(ctx, bases, knownBase, cutoff, s.archiver.options.Scheduler.Now().Wall); err != nil {
 		return err
 	}
 	return s.pruneRemovedInstances(ctx, cutoff)
+}
+
+// checkBase fails with CodeCorrupt if a restore of b would miss its manifest, a part, or a segment of its period. Another program can
+// have deleted those even before the manifest was stored.
+func (c instanceClient) checkBase(ctx context.Context, b baseName) error {
+	if err := c.checkParts(ctx, b, func(Object) error { return nil }); err != nil {
+		return err
+	}
+	_, err := c.findPath(ctx, b, b.time)
+	return err
 }
 
 // pruneMarks deletes the marks of the nodes that have left, and returns the time from which the retention keeps every state. The store's
@@ -106,14 +126,18 @@ func (s *Shipper) pruneMarks(ctx context.Context) (cutoff base.WallTime, _ error
 	return cutoff, nil
 }
 
-// pruneHistories keeps the latest of bases that precedes cutoff, and everything after it.
-func (c instanceClient) pruneHistories(ctx context.Context, bases []baseName, cutoff, now base.WallTime) error {
+// pruneHistories keeps the latest of bases that precedes cutoff, and everything after it. It also keeps checkedBase, which may be
+// nil, since the damaged base that it has replaced can have the same time.
+func (c instanceClient) pruneHistories(ctx context.Context, bases []baseName, checkedBase *baseName, cutoff, now base.WallTime) error {
 	// A base with a wrong time neither expires the bases before it, nor keeps those after it.
 	keptIndex := -1
 	for index, listed := range bases {
 		if listed.time <= cutoff {
 			keptIndex = index
 		} else if listed.time <= now {
+			break
+		}
+		if checkedBase != nil && listed == *checkedBase {
 			break
 		}
 	}

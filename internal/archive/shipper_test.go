@@ -218,12 +218,7 @@ func TestDeletedArchiveGetsAnotherBase(t *testing.T) {
 	s.config.Retention = 400 * time.Millisecond
 	s.startNodes()
 	s.waitUntilArchived()
-	insertedAfter := fmt.Sprintf("%016x", base.NewWallTime(time.Now()))
 	s.insertRow(10)
-	// A base that is being written would get its manifest after the deletion of its parts, which only a verification finds.
-	s.waitUntil("a base has the row, so that none is due", func() bool {
-		return slices.ContainsFunc(s.listFiles("bases"), func(path string) bool { return strings.Split(filepath.Base(path), "-")[4] > insertedAfter })
-	})
 	s.store.isBlocked.Store(true)
 	s.waitUntil("the archive is deleted", func() bool { return os.RemoveAll(filepath.Join(s.directory, "payments")) == nil })
 	s.store.isBlocked.Store(false)
@@ -231,6 +226,30 @@ func TestDeletedArchiveGetsAnotherBase(t *testing.T) {
 		rowCount, _ := s.restoreRowCount(archive.Target{})
 		return rowCount == 1
 	})
+}
+
+func TestBaseWithDeletedObjectsIsReplaced(t *testing.T) {
+	for _, kind := range []string{"bases", "pages", "log"} {
+		t.Run(kind, func(t *testing.T) {
+			s := newTestService(t, 1)
+			s.config.Retention = 400 * time.Millisecond
+			s.startNodes()
+			s.waitUntilArchived()
+			insertedAfter := fmt.Sprintf("%016x", base.NewWallTime(time.Now()))
+			s.insertRow(10)
+			s.waitUntil("only a base with the row is left, so that none is due", func() bool {
+				bases := s.listFiles("bases")
+				return len(bases) == 1 && strings.Split(filepath.Base(bases[0]), "-")[4] > insertedAfter
+			})
+			for _, path := range s.listFiles(kind) {
+				require.NoError(t, os.RemoveAll(path))
+			}
+			s.waitUntil("the row can be restored", func() bool {
+				rowCount, _ := s.restoreRowCount(archive.Target{})
+				return rowCount == 1
+			})
+		})
+	}
 }
 
 func TestReadOnlyArchiveIsNotWritten(t *testing.T) {
