@@ -58,7 +58,7 @@ const (
 var (
 	// ErrInvalidArgument means that an argument, option or configuration value is not valid.
 	ErrInvalidArgument = newSentinel(CodeInvalidArgument)
-	// ErrPayloadTooLarge means that an encoded payload, progress text or metadata exceeds its limit.
+	// ErrPayloadTooLarge means that an encoded or decoded payload, progress text or metadata exceeds its limit.
 	ErrPayloadTooLarge = newSentinel(CodePayloadTooLarge)
 	// ErrInvalidPayload means that the codec could not encode or decode a payload.
 	ErrInvalidPayload = newSentinel(CodeInvalidPayload)
@@ -66,12 +66,12 @@ var (
 	ErrUnknownService = newSentinel(CodeUnknownService)
 	// ErrUnknownMethod means that the callee has no handler for the method.
 	ErrUnknownMethod = newSentinel(CodeUnknownMethod)
-	// ErrUnknownCall means that this instance never committed a call or cancel with that id.
+	// ErrUnknownCall means that this instance never committed a call or cancel with that id. A [Node] asks only the
+	// instances that its directory lists.
 	ErrUnknownCall = newSentinel(CodeUnknownCall)
-	// ErrExpired means that the call has finished and its retention has ended.
+	// ErrExpired means that the call has finished and its retention has ended, or that it is done and its response was purged.
 	ErrExpired = newSentinel(CodeExpired)
-	// ErrWrongShard means that the callee's directory gives the routing key to another instance, or that its
-	// previous owner has not released the shard.
+	// ErrWrongShard means that the callee does not own the shard of the routing key: the caller has another directory, and lacks the lock.
 	ErrWrongShard = newSentinel(CodeWrongShard)
 	// ErrPermissionDenied means that the method does not allow the caller's service.
 	ErrPermissionDenied = newSentinel(CodePermissionDenied)
@@ -106,7 +106,7 @@ var (
 	// ErrHandlerFailed means that a handler or hook returned an error without a code, or passed on
 	// one that would misstate the outcome of its own call, such as a child's ErrCancelled.
 	ErrHandlerFailed = newSentinel(CodeHandlerFailed)
-	// ErrPanic means that a handler, hook or transaction function panicked.
+	// ErrPanic means that a handler, hook or transaction function panicked or called runtime.Goexit.
 	ErrPanic = newSentinel(CodePanic)
 	// ErrProcessCrashed means that the handler or hook repeatedly ended its process.
 	ErrProcessCrashed = newSentinel(CodeProcessCrashed)
@@ -122,7 +122,8 @@ var (
 	// or that another program held the database's write lock for 2 seconds.
 	ErrTransactionAborted = newSentinel(CodeTransactionAborted)
 	// ErrTransactionTooLarge means that one transaction function added more than 100,000 calls, signals and timers, or
-	// more than 256 MiB of payloads, or changed more than 256 MiB of the database outside [Kernel.Migrate].
+	// more than 256 MiB of payloads, or changed more than 256 MiB of the database outside [Kernel.Migrate]. Pages count as they leave
+	// the cache of Config.CacheBytes. After too many, the function is rolled back alone, and a handler is not retried.
 	ErrTransactionTooLarge = newSentinel(CodeTransactionTooLarge)
 	// ErrNotReady is the result of [Node.CheckReady] while the next node of the service must not stop.
 	ErrNotReady = newSentinel(CodeNotReady)

@@ -67,7 +67,7 @@ type NodeConfig struct {
 	// Archive copies every commit to a directory or a bucket. Default: none.
 	Archive *ArchiveConfig
 
-	// Logger receives warnings and errors. Default: slog.Default().
+	// Logger receives warnings and errors. Each kind of warning appears at most every 30 seconds. Default: slog.Default().
 	Logger *slog.Logger
 	// Interceptor observes calls and attempts, for tracing. Default: none.
 	Interceptor Interceptor
@@ -79,7 +79,7 @@ type NodeConfig struct {
 	RetentionBytes int64
 	// IdempotencyKeyRetention is the least time for which a key from [WithIdempotencyKey] is
 	// remembered. A key and the result of its call are deleted together, and not before Retention
-	// has ended too. The request may be deleted after Retention. Default: 24 hours.
+	// has ended too. The request may be deleted after Retention. A change applies only to new keys. Default: 24 hours.
 	IdempotencyKeyRetention time.Duration
 	// FailureRetention is the least time for which a failed call can be found and re-driven. Its callee keeps the steps and
 	// children of a long handler for as long. Default: 7 days.
@@ -107,7 +107,7 @@ type NodeConfig struct {
 	CacheBytes int
 
 	// Instance and Path are only for [Open] and [Recover]. Instance is the process's entry in Directory, and Path its SQLite
-	// file, which is created if it does not exist.
+	// file, which is created if it does not exist. The directory of Path must exist, and a URL or a connection string is refused.
 	Instance, Path string
 }
 

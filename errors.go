@@ -26,7 +26,8 @@ var ErrEffectKept = protocol.ErrEffectKept
 // caller can test for it with errors.Is.
 //
 // The code may be one that the kernel uses too. The error then still reaches the caller as it is. It never matches a sentinel that
-// states the outcome of a call, such as [ErrCancelled] or [ErrExpired].
+// states the outcome of a call: those of cancelled, deadline_exceeded, in_doubt, expired, unknown_call, fenced, stopped, suspended, moved
+// and commit_unknown. [GetCode] returns the same text for both, and the CLI shows the service's as "application.expired".
 func NewError(code Code, message string) error {
 	if isKernelCode[code] {
 		return base.NewApplicationError(code, message)

@@ -56,7 +56,7 @@ func WithOptionalRoutingKey() MethodOption { return optionalRoutingKeyOption{} }
 type RetryPolicy struct {
 	// MaxAttempts is the number of consecutive errors after which a step returns its error, or the call fails. A new step resets
 	// the count, and attempts that a crash, a shutdown or a suspension ended do not count. With it, a handler that keeps
-	// killing its process fails with [ErrProcessCrashed]. Hooks and compensations have no limit.
+	// killing its process fails with [ErrProcessCrashed]. Hooks, compensations and runs past DisableCancel have no limit.
 	//
 	// By default, steps and child calls have no limit either, and their run is reported as suspended after 12 errors.
 	// Any other call fails after 12 errors outside steps, which with the default delays takes about a minute.
@@ -81,7 +81,8 @@ func WithAttemptTimeout(timeout time.Duration) HandlerOption {
 // WithConcurrencyLimit bounds the attempts of a long handler that work at once on one instance. An
 // attempt does not count while it sleeps, or waits in [Child.Wait], [Method.Wait], [Kernel.WaitCancel] or
 // [Kernel.WatchStatus] with a context that is derived from the handler's. Waits through a [Node] keep up to half of
-// the slots. An attempt needs a free slot after a wait, so it must hold no lock that other attempts need. Default: 4,096.
+// the slots, or the only one for 3 seconds. An attempt needs a free slot after a wait, also if its context has ended, so it must hold
+// no lock that other attempts need. Default: 4,096.
 func WithConcurrencyLimit(limit int) HandlerOption {
 	return func(policy *protocol.Policy) { policy.ConcurrencyLimit = limit }
 }

@@ -12,7 +12,14 @@ import (
 // returns, and is not safe for concurrent use.
 //
 // Transaction control, ATTACH, pragmas that change settings, and writes to tables with the prefix
-// callkernel_ return [ErrStatementDenied].
+// callkernel_ return [ErrStatementDenied]. A context interrupts a read, but never a write that has started. For SQLite's extended
+// result code, match an error with interface{ Code() int }. Changing the rows that an open query reads can make SQLite report a
+// "malformed" database, which fails only that function, with [ErrTransactionAborted]. To refer to a subquery's column that contains
+// a parameter, name it with AS.
+//
+// A time.Time argument needs a year from 0 to 9999 in UTC, and any fraction is stored with at least three digits. SQLite compares
+// times as text. So write date(?) to test CURRENT_DATE for equality, and datetime(?, 'subsec') for values with that modifier. A bound
+// of <, <=, >, >= or BETWEEN needs neither, unless the SQL text also tests that column for equality with a time.
 type Tx engine.Tx
 
 // TxFunc is a transaction function. Returning an error discards everything that it did on tx.

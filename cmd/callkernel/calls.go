@@ -25,6 +25,10 @@ func newCallsListCommand(c *cli) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List open calls, oldest first; with a final --state, an error code, a label or a key, newest first",
+		Long: `List open calls, oldest first; with a final --state, an error code, a label or a key, newest first. Finished calls are listed
+until their retention ends. Timers match only --method timer:NAME, --method 'timer:*' and --state in_doubt.
+--peer matches the calls that are bound to an instance or can only go there; for a service, use --method.
+A key that came over HTTP matches with or without its prefix "http:". The largest unit of a duration is "h".`,
 		Example: "  callkernel calls list --older-than 5m\n  callkernel calls list --state failed --method 'payments.*'\n" +
 			"  callkernel calls list --label booking=B-1207",
 		Args: cobra.NoArgs,

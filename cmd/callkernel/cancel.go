@@ -29,7 +29,10 @@ func newCancelCommand(c *cli) *cobra.Command {
 is "stopped", "already_finished", or "requested" while it is not known. A filter needs --dry-run or --yes.
 Several calls are first held at their callees, so that the end of one neither starts another nor the fallback of a handler.
 Nothing is cancelled if an instance that has selected runs does not answer, or if a selected handler is past DisableCancel.
-If the command is interrupted while it cancels, the remaining calls stay held for a day: repeat it, or pass --release-holds.
+A held run's current attempt ends as in a deploy. If the command is interrupted before that, its holds expire after a minute plus
+four times --timeout. Later, the remaining calls stay held for a day: repeat it, or pass --release-holds.
+The id of a failed call cancels its re-drive. With ids, the command waits for callees for half of --timeout. With a filter, it does
+not wait, and prints the first 50 calls and a count per outcome.
 A filter skips compensations, and the calls that OnResult has made after a cancel request, such as refunds. Only an id cancels one.`,
 		Example: "  callkernel cancel 9f3c0a1b5d7e2f48-1207\n  callkernel cancel --method carriers.quote --older-than 1h --dry-run",
 		Args:    flags.validateArgs,

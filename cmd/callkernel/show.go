@@ -18,7 +18,17 @@ func newCallsShowCommand(c *cli) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "show CALL_ID",
 		Short: "Show a call as caller and callee see it, with its timeline and what it waits for",
-		Args:  cobra.ExactArgs(1),
+		Long: `Show a call as caller and callee see it, with its timeline, what it waits for, and what a cancel would do. The command follows
+the call to instances that are not selected.
+
+The diagnosis covers the call's descendants. A failed or cancelled call is "without an effect" only if its run is still stored and
+none of its children is done. Otherwise the diagnosis says whether each was undone, or names the hook or compensation that is still
+open, also at another instance. For outside work, it names the Do steps that have started, and whether an OnAbort hook exists.
+
+The timeline has the latest 200 steps, up to 100 children per run, and the calls of OnCompensate and OnAbort. A finished call keeps
+only its children and compensations, but a failed run also has its steps for a re-drive, and a cancelled one its last 20 Do steps.
+Of failed attempts, the count and the latest error are kept. A hook that makes no call leaves no entry. Times are by each instance's clock.`,
+		Args: cobra.ExactArgs(1),
 		RunE: c.runQuery(func(ctx context.Context, s *session, args []string) error {
 			id, err := parseCallID(args[0])
 			if err != nil {

@@ -28,7 +28,17 @@ func newSQLCommand(c *cli) *cobra.Command {
 		Short: "Run a read-only SQL query on every instance of a service",
 		Long: `Run one read-only SQL statement on every selected instance, and print the rows of each after its name.
 Each instance sorts, limits and aggregates only its own rows. Nothing is printed unless all have answered.
-With "-", the query is read from standard input.`,
+With "-", the query is read from standard input.
+
+The rows wait in TMPDIR, and each has at most 64 MiB. Queries use at most a quarter of a node's cores, or one, so calls continue.
+Numbers have all their digits, and a real the shortest exact form, such as 1.0. The other values are written as follows.
+
+         table                          --csv             --json
+  NULL   NULL                           empty             null
+  text   quoted if it could be misread  always quoted     a string, or {"text_base64": ...} if it is not UTF-8
+  blob   x'00ff'                        \x00ff            {"blob_base64": "AP8="}
+
+CSV never changes a text, so import it into a spreadsheet as text.`,
 		Example: `  callkernel sql -s booking "SELECT count(*) FROM bookings"` + "\n" + `  callkernel sql -s booking --csv - < week.sql > week.csv`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    c.runQuery(func(ctx context.Context, s *session, args []string) error { return s.runSQL(ctx, args[0], options) }),

@@ -20,8 +20,11 @@ func newStatusCommand(c *cli) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Print the state, leader, copies, open work and problems of each instance",
-		Args:  cobra.NoArgs,
-		RunE:  c.runQuery(func(ctx context.Context, s *session, _ []string) error { return s.printStatus(ctx, onlyProblems) }),
+		Long: `Print the state, leader, copies, open work and problems of each instance, or why it waits. "single" marks an instance that has
+one copy by design. The lag is "?" or ">=N" while a replica has not answered its current leader. With --database, the state is
+the stored one, and there is no uptime.`,
+		Args: cobra.NoArgs,
+		RunE: c.runQuery(func(ctx context.Context, s *session, _ []string) error { return s.printStatus(ctx, onlyProblems) }),
 	}
 	command.Flags().BoolVar(&onlyProblems, "problems", false, "omit the instances that have no problem")
 	return command

@@ -23,7 +23,12 @@ func newUICommand(c *cli) *cobra.Command {
 		Use:   "ui",
 		Short: "Serve the status page of the selected instances to a browser on this machine",
 		Long: `Serve the status page of the selected instances on 127.0.0.1, until interrupted. The page acts with your
-operator certificate, so the browser needs none. The printed address contains a secret token.`,
+operator certificate, so the browser needs none. The printed address contains a secret token, and a link works
+in a new tab while another tab of the page is open.
+
+The page refreshes each second, and follows changes of the directory file and of DNS. An instance that does not answer delays
+nothing else. The search box takes a call id, a routing key, an idempotency key, the value of a label, or NAME=VALUE.
+"Failed calls" counts the stored ones whose hooks and parent have finished, up to 10,000 per instance.`,
 		Args: cobra.NoArgs,
 		RunE: c.runChange(func(ctx context.Context, s *session, _ []string) error { return s.servePage(ctx, port) }),
 	}

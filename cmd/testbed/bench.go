@@ -27,7 +27,16 @@ func newBenchCommand() *cobra.Command {
 
 The floor is a program that does only three synced writes and one TLS round trip per call,
 under the same load. With replicas, it syncs each write on a majority of them.
-It runs after the kernel, or for latency in turns with it.`,
+It runs after the kernel, or for latency in turns of 250 ms. It overwrites a preallocated file, groups concurrent writes,
+and uses the library's system calls without its checks. As in the kernel, a result returns on arrival, and the last write
+joins the next one, which makes four to six syncs per call with three replicas. In large-*, it makes only the small calls.
+
+capacity takes about two minutes. It first reports the median of three rounds at 336, 1,008 and 3,024 calls/s per core as
+fixed_rates. The rate then rises after each round that holds the p99 and falls after each that does not, in steps that shrink
+from 50% to 6%. calls_per_second_per_core is the median of the rounds that hold, from the first reversal on.
+
+dense has two services that call each other. sparse has 8 services of 3 to 16 instances, of which each calls two others, with
+Poisson arrivals of 14 to 126 calls a second. A service with fewer instances than replicas gets further nodes, whose CPU time counts.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Name, options.Progress = arguments[0], command.ErrOrStderr()

@@ -16,8 +16,11 @@ func newFloorCommand() *cobra.Command {
 	run := &cobra.Command{
 		Use:   "run SCENARIO",
 		Short: "Run the floor in place of a scenario's nodes, without its faults",
-		Args:  cobra.ExactArgs(1),
-		RunE:  func(cmd *cobra.Command, args []string) error { return flags.runFloor(cmd, args[0]) },
+		Long: `Run the floor in place of a scenario's nodes, with its placement, replica counts, arrival rates, callees and routing keys.
+Each arrival is one short call of 256 bytes. The rest of the mix and the faults are ignored, and services with "nodes" or "dns" are
+refused. A scenario's calls have OnResult, so neither they nor this floor's return early. Every host must have started by --start-at.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return flags.runFloor(cmd, args[0]) },
 	}
 	flags.addScenarioFlags(run)
 	merge := &cobra.Command{

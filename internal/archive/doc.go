@@ -17,4 +17,16 @@
 //  3. The manifest of a base is stored after its pages and after the segments that make it consistent, and is deleted before them.
 //  4. The time of a commit is one at which it had been committed, by the clock of a node. Only the choice of a state and the retention
 //     depend on it.
+//
+// names.go has the names of the objects, and object.go their encoding. Encryption hides neither names, sizes nor times, and with a key
+// file, an object that is not encrypted is refused. The directory testdata has a plain and an encrypted archive, which never change.
+//
+// A segment has about 2 MiB at most, or one commit of up to 8 MiB. A base is read in parts of 4 MiB, at up to 64 MiB/s per node. A new one
+// follows once the later segments exceed both the database and 64 MiB, at most every 10 minutes; a segment counts 16 KiB more for its
+// request. One also follows a gap, and any commit once the latest base is a day or half of the retention old.
+//
+// A leader keeps the entries that the archive lacks on all replicas, and its successor continues at the end of the last stored segment.
+// Marks reveal a lost end, so a node keeps its last one before a gap or a new history for the retention. An instance's objects are
+// deleted once the service has lacked it for as long, unless a node still lists it. A restore verifies each page, the sequence of the
+// commits, and the checksum of the whole database.
 package archive

@@ -1,4 +1,3 @@
-// Package wire defines the messages between instances and their binary encoding.
 package wire
 
 import (

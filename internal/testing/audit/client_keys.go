@@ -16,7 +16,7 @@ import (
 // The planned calls have too few idempotency keys to fill the kernel's index, so one more client submits keys in batches.
 // Each of their calls is delayed and cancelled in its own transaction. It never leaves the instance, and needs no events.
 const (
-	// replayedKeyCount is the number of latest keys that Open reads (docs/storage.md). Older ones are only in the index.
+	// replayedKeyCount is the number of latest keys that Open reads (package store). Older ones are only in the index.
 	replayedKeyCount = 65_536
 	maxBatchKeyCount = 512
 	// keyBatchIntervalFactor multiplies CallInterval once the running release has committed more than replayedKeyCount keys.

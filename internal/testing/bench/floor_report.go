@@ -67,7 +67,8 @@ func (r *FloorReport) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "hosts       %d, with %d unfinished calls\n", r.Hosts, r.CallsUnfinished)
 }
 
-// floorRates holds the floor's fields of a report.
+// floorRates holds the floor's fields of a report. Each is defined like the kernel's field without the prefix, and leaves out the warm-up. The
+// two for cores count all cores of each host, so they need a machine per host.
 type floorRates struct {
 	FloorCoreMicrosecondsPerCall float64         `json:"floor_core_us_per_call,omitempty"`
 	FloorCoreBusyShare           float64         `json:"floor_core_busy_share,omitempty"`

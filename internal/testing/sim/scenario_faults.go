@@ -16,6 +16,7 @@ const (
 	eventLimit = 300_000
 )
 
+// faultsScenario has every fault from which a kernel recovers without an operator.
 var faultsScenario = Scenario{
 	Name: DefaultScenario,
 	run:  runFaultsScenario,

@@ -53,7 +53,8 @@ type Mix struct {
 	// BulkSize is the number of calls in a bulk plan. Default: 16.
 	BulkSize int `json:"bulk_size,omitzero" yaml:"bulk_size"`
 
-	// Shares of all calls.
+	// These are shares of all calls. Long ones have a long handler, and Ordered ones an ordering key. Abort rolls back the handler's whole
+	// batch, and Exit ends its process. Forbidden calls lack permission, and the hooks of HookError fail at first.
 	Long           Probability `json:"long,omitzero" yaml:"long"`
 	Ordered        Probability `json:"ordered,omitzero" yaml:"ordered"`
 	Delay          Probability `json:"delay,omitzero" yaml:"delay"`
@@ -75,7 +76,8 @@ type Mix struct {
 	// recur in every attempt.
 	RetriesExhausted Probability `json:"retries_exhausted,omitzero" yaml:"retries_exhausted"`
 
-	// Shares of long calls.
+	// These are shares of long calls: those that save steps, report progress, sleep durably, disable cancels, ignore a cancel, time out, or
+	// have children.
 	Steps          Probability `json:"steps,omitzero" yaml:"steps"`
 	Progress       Probability `json:"progress,omitzero" yaml:"progress"`
 	Sleep          Probability `json:"sleep,omitzero" yaml:"sleep"`
@@ -86,7 +88,9 @@ type Mix struct {
 	// Detached is a share of children.
 	Detached Probability `json:"detached,omitzero" yaml:"detached"`
 
-	// Shares of plans.
+	// These are shares of plans. Rollback first rolls the transaction back, and Resubmit submits it again with an idempotency key. FollowUp
+	// makes a second call to the same instance, and Watch watches the status revisions. Bulk makes, and cancels, BulkSize calls in one
+	// transaction.
 	Rollback Probability `json:"rollback,omitzero" yaml:"rollback"`
 	Resubmit Probability `json:"resubmit,omitzero" yaml:"resubmit"`
 	Timer    Probability `json:"timer,omitzero" yaml:"timer"`
@@ -95,7 +99,7 @@ type Mix struct {
 	Bulk     Probability `json:"bulk,omitzero" yaml:"bulk"`
 	Cancel   Probability `json:"cancel,omitzero" yaml:"cancel"`
 
-	// CancelRepeat is a share of cancels.
+	// CancelRepeat is the share of cancels that are repeated.
 	CancelRepeat Probability   `json:"cancel_repeat,omitzero" yaml:"cancel_repeat"`
 	CancelTiming CancelWeights `json:"cancel_timing,omitzero" yaml:"cancel_timing"`
 	// CancelJitterMS is how far before or after the end of the handler a cancel near the finish is.

@@ -87,16 +87,24 @@ func sumCounts(counts histogram.Counts, firstIndex, endIndex int) (total float64
 	return total
 }
 
-// Goodput describes the overload of a run. docs/testbed.md defines each field.
+// Goodput describes the overload of a run: a phase of a load that lasts 5 s or more, at twice or more the rates before and after it.
+//
+// A separate run first measures the capacity. It has the same topology, warm-up and lasting slowdowns, and raises the rate to that of the
+// overload in 12 steps of 5 s. A step is held if its queue stays below 1 s of its calls. The capacity is the best rate of done calls in a held
+// step or the one after it.
 type Goodput struct {
-	// CapacityPerSecond is nil unless it was measured or given. The ratios are also nil without an overload.
-	CapacityPerSecond    *float64 `json:"capacity_per_second"`
-	GoodputRatio         *float64 `json:"goodput_ratio"`
-	GoodputWorstRatio    *float64 `json:"goodput_worst_ratio"`
-	GoodputBestPerSecond float64  `json:"goodput_best_per_second"`
+	// CapacityPerSecond is nil unless it was measured or given. On several hosts it needs --capacity.
+	CapacityPerSecond *float64 `json:"capacity_per_second"`
+	// These are the done calls per second over the capacity: the mean of the overload, and its worst 5 s. Only the time in which the callee
+	// has no majority is left out. Both are nil without an overload, or if the topology holds the overload's rate.
+	GoodputRatio      *float64 `json:"goodput_ratio"`
+	GoodputWorstRatio *float64 `json:"goodput_worst_ratio"`
+	// GoodputBestPerSecond is the rate of done calls in the best 5 s of the load.
+	GoodputBestPerSecond float64 `json:"goodput_best_per_second"`
 	// GoodputWorstAtSeconds is the start of the window that GoodputWorstRatio describes.
 	GoodputWorstAtSeconds float64 `json:"goodput_worst_at_seconds,omitzero"`
-	OverloadSeconds       float64 `json:"overload_seconds"`
+	// OverloadSeconds is the time that the ratios cover.
+	OverloadSeconds float64 `json:"overload_seconds"`
 }
 
 func (f *goodputFigures) computeGoodput() (result Goodput) {

@@ -13,7 +13,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/testbed/scenario"
 )
 
-// Report is the result of a run. docs/testbed.md defines each field.
+// Report is the result of a run. docs/testbed.md defines the overhead and touched calls. CPU, syncs, packets and message counts miss up to the
+// last 0.5 s of each killed process, or 2 s on several hosts. Call counts come from the history and are exact.
+//
+// An instance has a majority while a majority of its replica count is running, not paused and connected, among the nodes that have a file of
+// it. One that cannot move also needs its own node. On several hosts, the times come from the plan, and the nodes from the library's
+// placement, or with "nodes" all count. There, a majority among the targets of a partition does not count, since its callers cannot reach it.
 type Report struct {
 	Scenario  string `json:"scenario"`
 	Seed      uint64 `json:"seed"`
@@ -25,73 +30,108 @@ type Report struct {
 
 	report.Calls
 
-	HooksPending      int64           `json:"hooks_pending"`
-	OperatorActions   int64           `json:"operator_actions"`
-	InstancesStopped  int             `json:"instances_stopped"`
-	CopiesMissing     int             `json:"copies_missing"`
+	// HooksPending counts the hooks and timers that the kernel's records still list when the run stops. One that is missing and not listed is
+	// a violation, as is an unfinished call without a record.
+	HooksPending int64 `json:"hooks_pending"`
+	// OperatorActions counts the recoveries and resolutions that the run made in place of an operator.
+	OperatorActions int64 `json:"operator_actions"`
+	// InstancesStopped counts the movable instances that no node ran in the last 20 s.
+	InstancesStopped int `json:"instances_stopped"`
+	// CopiesMissing counts the replicas that are not current at the end, in services that have the nodes for them. On one host, any fails the
+	// run.
+	CopiesMissing int `json:"copies_missing"`
+	// RebuildMaxSeconds is the longest time, to a second, in which all nodes were up and a replica was not current. RebuildP99Ms is the
+	// overhead of the calls in such times. Both need a run on one host.
 	RebuildMaxSeconds float64         `json:"rebuild_max_seconds"`
 	RebuildP99Ms      report.Quantile `json:"rebuild_p99_ms"`
-	SnapshotsSent     int             `json:"snapshots_sent"`
+	// SnapshotsSent counts the snapshots that were started.
+	SnapshotsSent int `json:"snapshots_sent"`
 
 	Mobility
 	Stalls
 
-	OverheadP999Ms     report.Quantile `json:"overhead_p999_ms"`
-	CallsTouched       int64           `json:"calls_touched"`
-	TouchedP50Ms       report.Quantile `json:"touched_p50_ms"`
-	TouchedP99Ms       report.Quantile `json:"touched_p99_ms"`
-	TouchedP999Ms      report.Quantile `json:"touched_p999_ms"`
-	AllP50Ms           report.Quantile `json:"all_p50_ms"`
-	AllP99Ms           report.Quantile `json:"all_p99_ms"`
-	AllP999Ms          report.Quantile `json:"all_p999_ms"`
-	LongestCallSeconds float64         `json:"longest_call_seconds"`
+	// These are the overhead of the untouched calls, the number and overhead of the touched ones, and the overhead of all calls after the
+	// warm-up.
+	OverheadP999Ms report.Quantile `json:"overhead_p999_ms"`
+	CallsTouched   int64           `json:"calls_touched"`
+	TouchedP50Ms   report.Quantile `json:"touched_p50_ms"`
+	TouchedP99Ms   report.Quantile `json:"touched_p99_ms"`
+	TouchedP999Ms  report.Quantile `json:"touched_p999_ms"`
+	AllP50Ms       report.Quantile `json:"all_p50_ms"`
+	AllP99Ms       report.Quantile `json:"all_p99_ms"`
+	AllP999Ms      report.Quantile `json:"all_p999_ms"`
+	// LongestCallSeconds is the longest time for which one call was open.
+	LongestCallSeconds float64 `json:"longest_call_seconds"`
 
 	Goodput
 
+	// These are the repeated messages, probes and dials of all instances, per finished call.
 	ResendsPerCall float64 `json:"resends_per_call"`
 	ProbesPerCall  float64 `json:"probes_per_call"`
 	DialsPerCall   float64 `json:"dials_per_call"`
+	// PacketsPerCall counts the TCP segments that all nodes sent, bare acks included. It needs Linux.
 	PacketsPerCall float64 `json:"packets_per_call"`
 
+	// ConnectionsPerNode is the mean number of open TCP connections of a running node at the end of the load. It needs Linux.
 	ConnectionsPerNode float64 `json:"connections_per_node"`
 
-	Faults             map[scenario.Kind]int `json:"faults"`
-	Kills              int                   `json:"kills"`
-	HostRestarts       int                   `json:"host_restarts"`
-	UnexpectedExits    int                   `json:"unexpected_exits"`
-	RecoverySeconds    float64               `json:"recovery_seconds"`
-	FirstResultSeconds float64               `json:"first_result_seconds"`
+	// These count the targets per kind of fault, the processes ended by SIGKILL, the runs continued on a host, and the exits that no fault
+	// explains.
+	Faults          map[scenario.Kind]int `json:"faults"`
+	Kills           int                   `json:"kills"`
+	HostRestarts    int                   `json:"host_restarts"`
+	UnexpectedExits int                   `json:"unexpected_exits"`
+	// These describe the slowest restart: from the launch until the kernel has started, and until it has sent a result.
+	RecoverySeconds    float64 `json:"recovery_seconds"`
+	FirstResultSeconds float64 `json:"first_result_seconds"`
 
-	MessagesDropped          int64 `json:"messages_dropped"`
-	MessagesDelayed          int64 `json:"messages_delayed"`
-	MessagesDuplicated       int64 `json:"messages_duplicated"`
-	MessagesReordered        int64 `json:"messages_reordered"`
-	MessagesReplayed         int64 `json:"messages_replayed"`
-	CallsReplayed            int64 `json:"calls_replayed"`
-	ReplaysRefused           int64 `json:"replays_refused"`
-	ReplaysAnswered          int64 `json:"replays_answered"`
-	ReplaysUnanswered        int64 `json:"replays_unanswered"`
-	ReplaysRepeated          int64 `json:"replays_repeated"`
+	// These count the messages that the fault layer affected.
+	MessagesDropped    int64 `json:"messages_dropped"`
+	MessagesDelayed    int64 `json:"messages_delayed"`
+	MessagesDuplicated int64 `json:"messages_duplicated"`
+	MessagesReordered  int64 `json:"messages_reordered"`
+	MessagesReplayed   int64 `json:"messages_replayed"`
+	// CallsReplayed counts the replayed messages that were calls. It is the sum of those refused after GC, those answered from a run, and
+	// those still waiting when the replaying process ended.
+	CallsReplayed     int64 `json:"calls_replayed"`
+	ReplaysRefused    int64 `json:"replays_refused"`
+	ReplaysAnswered   int64 `json:"replays_answered"`
+	ReplaysUnanswered int64 `json:"replays_unanswered"`
+	// ReplaysRepeated counts further copies of replayed calls, each sent after at least 3 s without an answer.
+	ReplaysRepeated int64 `json:"replays_repeated"`
+	// DuplicatesRefusedAfterGC counts all calls, replayed or not, that were refused because their run had been acknowledged and released for
+	// GC.
 	DuplicatesRefusedAfterGC int64 `json:"duplicates_refused_after_gc"`
 
-	CancelsPerSecond       float64         `json:"cancels_per_second"`
-	CancelsStopped         int64           `json:"cancels_stopped"`
-	CancelsAlreadyFinished int64           `json:"cancels_already_finished"`
-	CancelRaces            int64           `json:"cancel_races"`
-	CancelRacesStopped     int64           `json:"cancel_races_stopped"`
-	CancelP50Ms            report.Quantile `json:"cancel_p50_ms"`
-	CancelP99Ms            report.Quantile `json:"cancel_p99_ms"`
+	// These are the calls cancelled per second, and the outcomes of all cancel requests.
+	CancelsPerSecond       float64 `json:"cancels_per_second"`
+	CancelsStopped         int64   `json:"cancels_stopped"`
+	CancelsAlreadyFinished int64   `json:"cancels_already_finished"`
+	// These are the first cancels of calls that were still open, how many of them won, and their time to the final state.
+	CancelRaces        int64           `json:"cancel_races"`
+	CancelRacesStopped int64           `json:"cancel_races_stopped"`
+	CancelP50Ms        report.Quantile `json:"cancel_p50_ms"`
+	CancelP99Ms        report.Quantile `json:"cancel_p99_ms"`
 
-	BacklogCalls          int64           `json:"backlog_calls,omitzero"`
-	BacklogDrainSeconds   float64         `json:"backlog_drain_seconds,omitzero"`
-	SenderProgressSeconds float64         `json:"sender_progress_seconds,omitzero"`
-	FreshCalls            int64           `json:"fresh_calls,omitzero"`
-	FreshP99Ms            report.Quantile `json:"fresh_p99_ms"`
-	StorageGrowthRatio    float64         `json:"storage_growth_ratio,omitzero"`
-	MemoryGrowthRatio     float64         `json:"memory_growth_ratio,omitzero"`
+	// These are the calls that waited for the targets of the first outage, and the time from its end to their last result.
+	BacklogCalls        int64   `json:"backlog_calls,omitzero"`
+	BacklogDrainSeconds float64 `json:"backlog_drain_seconds,omitzero"`
+	// SenderProgressSeconds runs from the end of that outage until every sender had a result from each target for which it had a backlog.
+	SenderProgressSeconds float64 `json:"sender_progress_seconds,omitzero"`
+	// These describe the new calls to those targets, from their sender's first result from that target until the backlog had drained.
+	FreshCalls int64           `json:"fresh_calls,omitzero"`
+	FreshP99Ms report.Quantile `json:"fresh_p99_ms"`
+	// With measure_growth, these are the mean in the last fifth of the load over that in the second, for the worst instance. Storage is the
+	// kernel's tables, free pages and the WAL. Memory is measured only on Linux.
+	StorageGrowthRatio float64 `json:"storage_growth_ratio,omitzero"`
+	MemoryGrowthRatio  float64 `json:"memory_growth_ratio,omitzero"`
 
+	// Counters has the totals of the kernel's protocol events.
 	Counters instance.Counters `json:"counters"`
-	Check    checker.Report    `json:"check"`
+	// Check has the verdict per guarantee, examples with timelines, and the counts of calls that were lost with a disk or in doubt. Calls that
+	// break a rule within the limit of G8 count separately, as calls_within_limit. Of these, duplicates_within_limit have two surviving
+	// effects, and repeated_children_within_limit are children that were made again under another id.
+	Check checker.Report `json:"check"`
 }
 
 // Merge returns the report for summaries, which must hold one for each host of a run that still had an instance at

@@ -12,8 +12,10 @@ import (
 // stallThreshold is the wait from which a call shows that an instance is stalled.
 const stallThreshold = time.Second
 
-// Stalls describes the instance that was stalled most. docs/testbed.md defines each field.
+// Stalls describes the instance that was stalled most.
 type Stalls struct {
+	// StalledShare is the share of the time in which the instance has had a majority for 2 s that lies in a wait of over 1 s of a call for it.
+	// On several hosts, it is the worst that one host's calls show.
 	StalledShare    float64 `json:"stalled_share"`
 	StalledInstance string  `json:"stalled_instance,omitzero"`
 	// StalledAtSeconds has the start and the end of the instance's longest stall.

@@ -26,12 +26,20 @@ const (
 
 // Calls holds the fields that scenarios and benchmarks share. Embed it to add others.
 type Calls struct {
+	// On one host, Violations also counts each time that the library, a successful Shutdown or a ready probe lets an instance's files fall
+	// below a majority.
 	Violations int64 `json:"violations"`
-	Replicas   int   `json:"replicas"`
-	// CommitsLost includes those that the loss of a single copy explains.
-	CommitsLost  int64 `json:"commits_lost"`
+	// Replicas is the highest replica count of any service.
+	Replicas int `json:"replicas"`
+	// CommitsLost counts the commits that were confirmed to a client or a peer, and are missing from the file of the instance's last node, or
+	// if a fault has changed that disk, of its best replica. It includes those that the loss of a single copy explains. For a replicated
+	// instance, each is a violation.
+	CommitsLost int64 `json:"commits_lost"`
+	// CallsInDoubt counts the calls that were in doubt at any time.
 	CallsInDoubt int64 `json:"calls_in_doubt"`
 
+	// These count the calls that were submitted and saved, the saved ones by their state after the drain, and those refused with a code. Child
+	// calls are included.
 	CallsOffered    int64 `json:"calls_offered"`
 	CallsCommitted  int64 `json:"calls_committed"`
 	CallsDone       int64 `json:"calls_done"`
@@ -40,13 +48,18 @@ type Calls struct {
 	CallsRefused    int64 `json:"calls_refused"`
 	CallsUnfinished int64 `json:"calls_unfinished"`
 
-	CallsPerSecond         float64  `json:"calls_per_second"`
-	CPUMicrosecondsPerCall float64  `json:"cpu_us_per_call"`
-	SyncsPerCall           float64  `json:"syncs_per_call"`
-	DeliveriesPerCall      float64  `json:"deliveries_per_call"`
-	OverheadP50Ms          Quantile `json:"overhead_p50_ms"`
-	OverheadP99Ms          Quantile `json:"overhead_p99_ms"`
-	PeakRSSMiB             float64  `json:"peak_rss_mib"`
+	// CallsPerSecond counts the calls that finished within the duration, without the warm-up and the drain.
+	CallsPerSecond float64 `json:"calls_per_second"`
+	// CPUMicrosecondsPerCall covers all processes, with load generation and recording, but without the final check.
+	CPUMicrosecondsPerCall float64 `json:"cpu_us_per_call"`
+	// These count disk syncs, and the call messages that callees received.
+	SyncsPerCall      float64 `json:"syncs_per_call"`
+	DeliveriesPerCall float64 `json:"deliveries_per_call"`
+	// These are the overhead of the untouched calls.
+	OverheadP50Ms Quantile `json:"overhead_p50_ms"`
+	OverheadP99Ms Quantile `json:"overhead_p99_ms"`
+	// PeakRSSMiB is that of the largest node process.
+	PeakRSSMiB float64 `json:"peak_rss_mib"`
 }
 
 // Measurements are the totals from which [Calls.SetRates] derives rates.

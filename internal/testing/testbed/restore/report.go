@@ -21,20 +21,25 @@ const (
 type Report struct {
 	report.Calls
 
-	Kills                int64   `json:"kills"`
-	Pauses               int64   `json:"pauses"`
-	Failovers            int64   `json:"failovers"`
+	Kills     int64 `json:"kills"`
+	Pauses    int64 `json:"pauses"`
+	Failovers int64 `json:"failovers"`
+	// ArchiveLagMaxSeconds is the longest time from a commit until it can be restored, sampled from the archive every 0.2 s, except while the
+	// service is lost. More than 5 s fails the run.
 	ArchiveLagMaxSeconds float64 `json:"archive_lag_max_seconds"`
 
+	// These describe the mistaken DELETE and its repair. The report's other lost commits and calls in doubt result from the loss of the disks.
 	RowsDeleted        int64   `json:"rows_deleted"`
 	RowsRepaired       int64   `json:"rows_repaired"`
 	RepairCallsInDoubt int64   `json:"repair_calls_in_doubt"`
 	RepairSeconds      float64 `json:"repair_seconds"`
 
-	// RestoreLostSeconds is the age, at the loss, of the oldest confirmed commit that the restore lacks.
-	RestoreLostSeconds   float64 `json:"restore_lost_seconds"`
-	RestoreCallsReported int64   `json:"restore_calls_reported"`
-	RestoreSeconds       float64 `json:"restore_seconds"`
+	// RestoreLostSeconds is the age, at the loss, of the oldest confirmed commit that the restore lacks. It may be 5 s.
+	RestoreLostSeconds float64 `json:"restore_lost_seconds"`
+	// RestoreCallsReported counts the entries of the restore's report, which must name each loss that a peer has seen.
+	RestoreCallsReported int64 `json:"restore_calls_reported"`
+	// RestoreSeconds is the length of the outage.
+	RestoreSeconds float64 `json:"restore_seconds"`
 
 	ViolationExamples []string `json:"violation_examples,omitempty"`
 }
