@@ -1,6 +1,6 @@
 # Dependency review
 
-The storage code replaces parts of SQLite's I/O, so it depends on SQLite's internals. A reviewer who wrote none of it
+The storage code replaces parts of SQLite's I/O, so it depends on SQLite's internals. A model reviewer who wrote none of it
 compared those assumptions with the source of modernc.org/sqlite v1.63.0 (SQLite 3.54.1) and Go 1.26.8. The method was
 reading the relevant statements of each function, not whole functions. Only the findings have tests.
 
@@ -37,11 +37,11 @@ reading the relevant statements of each function, not whole functions. Only the 
 
 ## Second review: scope
 
-A second reviewer, who had written none of the code, read commit 368a1f4: `internal/database` with its SQLite binding,
+A second model reviewer, who had written none of the code, read commit 368a1f4: `internal/database` with its SQLite binding,
 `internal/store`, `internal/rawio`, `internal/transport`, `internal/certs`, `admin` and the admin API's server and client.
-The reviewer also read the later changes to the first three up to 92c3388, and found no mismatch in them.
+The model reviewer also read the later changes to the first three up to 92c3388, and found no mismatch in them.
 The sources were modernc.org/sqlite v1.63.0, modernc.org/libc v1.80.1 and Go 1.26.8. "Documented" marks a row that rests on
-the reviewer's knowledge of the documented behaviour, without a look at the source.
+the model reviewer's knowledge of the documented behaviour, without a look at the source.
 
 | Assumption | Source or experiment | Result |
 |---|---|---|
@@ -117,7 +117,7 @@ with stack dumps, and now runs them separately.
 
 ## Third review: the changes since the first release
 
-A third reviewer, who had written none of the code, read the library's changes from 368a1f4 to 454817c. `walCheckpoint`,
+A third model reviewer, who had written none of the code, read the library's changes from 368a1f4 to 454817c. `walCheckpoint`,
 `sqlite3WalCheckpoint` and `walRestartLog` were read whole. Nothing that loses data was found; finding 15 was a wrong answer.
 
 | Assumption | Source or experiment | Result |
@@ -148,7 +148,7 @@ The WAL's write buffer was four times as large as the sync thread can use, and i
 
 ## Fourth review: 454817c to 9e9d5b0
 
-A fourth reviewer, who had written none of it, read every change to the code. 9e9d5b0 is the last reviewed commit.
+A fourth model reviewer, who had written none of it, read every change to the code. 9e9d5b0 is the last reviewed commit.
 
 | Assumption | Method | Result |
 |---|---|---|

@@ -123,7 +123,7 @@ One other run ended early on a busy `umount`, which is now retried.
 
 Seeds 21 and 22 reported three calls that failed "without a cause". In each, an operator had resolved a child as
 cancelled, and its parent failed with `handler_failed`. The checker still expected the child's code, which `520eba3`
-had deliberately stopped passing on. It now expects exactly `handler_failed`; a second reviewer confirmed that this is as strict.
+had deliberately stopped passing on. It now expects exactly `handler_failed`; a second model reviewer confirmed that this is as strict.
 
 ## After the first release
 
@@ -175,7 +175,7 @@ Each has a case in `checker_test.go`. These bugs were also planted in the kernel
 ### Where the audit itself was wrong
 
 - A short handler in the last batch of a killed process leaves no record, so the call can run elsewhere once its shard has moved.
-  Three checks assumed one instance. The first exception was too wide, and two reviewers narrowed it.
+  Three checks assumed one instance. The first exception was too wide, and two model reviewers narrowed it.
 - A call that was lost with its caller's disk holds no ordering key. The guarantees now say so.
 - A process that was stopped before its `CancelDrain` left the instance draining to the end of the run.
 - Unexplained: the run with the last planted bug also reported 21 calls with attempts on two instances, none with two effects. Its
@@ -392,7 +392,7 @@ No promise was broken, so the check was wrong. 823cd3b extends its exception for
 that a `Goexit` followed with no committed row in between. The instance still needs a reason to reject the call: a removal, or a
 shutdown of that process. Seven test cases hold the exception to that. Both records then had no report, that of seed 2013 after the event
 for its shutdown signal, which was not yet recorded, had been added. The same seeds on the same kernel had none either, in 229,608 and 271,523 calls.
-A reviewer found that exception too wide, and 6aa9d29 narrows it (relaxed-checks.md). The two records pass that version too.
+A model reviewer found that exception too wide, and 6aa9d29 narrows it (relaxed-checks.md). The two records pass that version too.
 
 ### Not covered
 

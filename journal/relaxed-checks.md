@@ -2,7 +2,7 @@
 
 ## Problem
 
-Several checks were relaxed after seeds of `lost-disks` failed. Each could hide a kernel bug, so a reviewer who had written none of
+Several checks were relaxed after seeds of `lost-disks` failed. Each could hide a kernel bug, so a model reviewer who had written none of
 the code judged them against the limit of G8 as it was designed: lost commits do not come back, and a rollback in place is seen only
 once a peer that saw the lost commits is contacted.
 
@@ -90,7 +90,7 @@ Two of the next 25,000 seeds failed.
 
 ## Second review: 368a1f4 to 454817c
 
-Another reviewer, who had written none of them, read the changes to existing tests, rules, scenarios and limits. Two commits that
+Another model reviewer, who had written none of them, read the changes to existing tests, rules, scenarios and limits. Two commits that
 only move code (245d80c, 6b416e6) and the audit's own unit tests were left out.
 
 | Change | Verdict |
@@ -116,7 +116,7 @@ only move code (245d80c, 6b416e6) and the audit's own unit tests were left out.
 
 ## Third review: 454817c to 9e9d5b0
 
-A further reviewer had written none of these. 9e9d5b0 is the last reviewed commit.
+A further model reviewer had written none of these. 9e9d5b0 is the last reviewed commit.
 
 | Change | Verdict |
 |---|---|
@@ -126,7 +126,7 @@ A further reviewer had written none of these. 9e9d5b0 is the last reviewed commi
 
 ## Fourth review: 52f8178 to a984797
 
-The reviewer had written none of the changes in this table.
+The model reviewer had written none of the changes in this table.
 
 | Change | Verdict |
 |---|---|
@@ -156,7 +156,7 @@ at 170 ms, the restored instance started at 299 ms, and the peer exited at 305 m
 
 The proposed patch extended the fault to any end of that process. It would also have excused a restore that itself kills a target in
 its grace period. In a2bb395 the fault is extended only if the kernel has stopped by itself, and it counts from then, not only from the exit.
-The reviewer wrote that narrower form, so its evidence is this table. The mutation list has no entry for G8, so these were temporary.
+The model reviewer wrote that narrower form, so its evidence is this table. The mutation list has no entry for G8, so these were temporary.
 In seeds 1 to 1,500, exactly the same seeds fail before and after.
 
 | Mutation | Failing seeds |
@@ -180,7 +180,7 @@ Turns do favor it with a short warm-up, probably because they double its wall ti
 
 ## Fifth review: 5bced26 to 9df7398
 
-The fourth reviewer had written a2bb395 and some other changes, so a fifth, who had written none of them, checked those without a verdict.
+The fourth model reviewer had written a2bb395 and some other changes, so a fifth, who had written none of them, checked those without a verdict.
 
 | Change | Verdict |
 |---|---|
@@ -206,7 +206,7 @@ incarnation, was left out: seed 2 detected it as an unfinished recovery, which t
 
 ## Sixth review: 046b3c9 to 823cd3b
 
-At 046b3c9 the audit reported six calls with attempts on two instances, and its author changed the check. The reviewer had written
+At 046b3c9 the audit reported six calls with attempts on two instances, and its author changed the check. The model reviewer had written
 neither the kernel nor the audit.
 
 | Change | Verdict |
@@ -242,7 +242,7 @@ reported in every case. Conversely, a kill followed by a rejection during the ne
 
 ## Seventh review: e737365 to 0577cc6
 
-The reviewer had written none of these changes. The last column's narrower checks are the reviewer's own.
+The model reviewer had written none of these changes. The last column's narrower checks are the model reviewer's own.
 
 | Change | Verdict | Now |
 |---|---|---|
@@ -284,7 +284,7 @@ sole voter loses its later commits, and only a peer's position or a checksum of 
 
 ## Eighth review: 0577cc6 to 3b026d0
 
-The reviewer had written none of these changes. A verdict that names no run was made from the diff.
+The model reviewer had written none of these changes. A verdict that names no run was made from the diff.
 
 | Change | Verdict |
 |---|---|
@@ -299,7 +299,7 @@ The reviewer had written none of these changes. A verdict that names no run was 
 
 ## Ninth review: b70e4a4 to 9bbe9cc
 
-The reviewer had written none of these changes. A verdict that names no run was made from the diff. `testbed-figures.md` has the histories that the corrected figures still hid.
+The model reviewer had written none of these changes. A verdict that names no run was made from the diff. `testbed-figures.md` has the histories that the corrected figures still hid.
 
 | Change | Verdict |
 |---|---|
@@ -331,13 +331,13 @@ The reviewer had written none of these changes. A verdict that names no run was 
 | The scripts of a fork set `SingleCopyNodes` (9bb30d5) | Accepted. A sole voter no longer leads unconfirmed, and a new test requires that |
 | The mutations whose text changed | All keep their names. They were not run for this review |
 
-The reviewer changed five tests, which nobody else has checked. `recoverNode` and the test of a restored service require `ErrUnaccounted` exactly if the report has a period,
+The model reviewer changed five tests, which nobody else has checked. `recoverNode` and the test of a restored service require `ErrUnaccounted` exactly if the report has a period,
 and two loops over `RecoverInstance` end at that error too.
 `TestDamagedReplicaOfNodeReturnsErrMoved` selects its instance by name, because another one could run on the first node after the restart.
 
 ## Tenth review: the rest, up to 6299493
 
-The reviewer had written none of these changes. A verdict that names no run was made from the diff.
+The model reviewer had written none of these changes. A verdict that names no run was made from the diff.
 
 | Change | Verdict |
 |---|---|
@@ -352,12 +352,12 @@ The reviewer had written none of these changes. A verdict that names no run was 
 | Four tests match longer texts of problems, and one waits for the advice to force (be4ac43, f1255ad) | Accepted. The last no longer says why the replica waits, which depends on its proof |
 | `isolated_leader_keeps_its_instances` mutates `checkLinks` (be4ac43) | Equivalent: it disables the same decision. It was not run for this review |
 
-The reviewer changed four checks, which nobody else has reviewed. `open-seeds.md` describes three: the rows after a lost majority, the bound of retained entries, and idleness.
+The model reviewer changed four checks, which nobody else has reviewed. `open-seeds.md` describes three: the rows after a lost majority, the bound of retained entries, and idleness.
 The audit's final drain passes `--abandon-failed`, which is the former behavior.
 
 ## The deadline of the bound of retained entries
 
-This change has no second reviewer. The check read the retained bytes once, 2 s after the replicas were equal. A database's sync can be later than that start,
+This change has no second model reviewer. The check read the retained bytes once, 2 s after the replicas were equal. A database's sync can be later than that start,
 and a follower trims only at the next periodic heartbeat, which a quiescent leader sends once per election timeout. The bound in bytes is unchanged. A node may now exceed it
 until one election timeout and one heartbeat interval after its latest sync that advanced a database. Any other node fails at once, as `TestOnlyUnsyncedEntriesMayBeRetained` shows.
 The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unchanged.
@@ -379,13 +379,13 @@ The trace hashes of 100 seeds each of `raft-groups` and `restart-proof` are unch
 
 ## Summaries of keyed calls
 
-| Change | Verdict of its author, confirmed by a second reviewer |
+| Change | Verdict of its author, confirmed by a second model reviewer |
 |---|---|
 | Under `--retention`, the audit accepts `IsRequestExpired` for a call with an idempotency key | **Looser,** as the new behaviour requires. Its id, state and response are still compared |
 | The store's key model varies byte 15 of a digest instead of byte 31 | As strict. Only 16 bytes are stored |
 | `retention` has three nodes per service, and its kills take all three | Stricter. It ran with one copy. It now needs a single host |
 
-The reviewer adds that the audit does not check whether the request expired early. `TestSummaryReplacesKeyedCallUntilItsKeyExpires` does, and without `--retention` the audit is unchanged.
+The model reviewer adds that the audit does not check whether the request expired early. `TestSummaryReplacesKeyedCallUntilItsKeyExpires` does, and without `--retention` the audit is unchanged.
 
 ## Failovers on several hosts
 
@@ -396,7 +396,7 @@ replaced. A majority among the targets of a partition no longer counts, and a ki
 includes the waits without a majority. Runs on one host are unchanged, except that a kill without a length interrupts a node that has no recorded process.
 `TestSeveralHostsJudgeAnInstanceByItsPlacedNodes` has the cases.
 
-A second reviewer's verdict: **looser, and right for G11,** which concerns the instance's own nodes. No check of a call's outcome has changed. But `failover_max_seconds` is
+A second model reviewer's verdict: **looser, and right for G11,** which concerns the instance's own nodes. No check of a call's outcome has changed. But `failover_max_seconds` is
 looser too, since it no longer measures an instance during a fault of a node outside its three. The placement is predicted, and nothing compares it with the disks.
 Figures from before and after 15337ac are therefore not comparable.
 
@@ -405,7 +405,7 @@ Figures from before and after 15337ac are therefore not comparable.
 `TestCallerLeavesFencedDeploymentWhenOriginalReturns` expected that refusal as soon as the caller had reached the original nodes. After unrelated changes, a restarted caller reached them in 0.57 s, before
 the tested node had dialed them at all, so it could not know. The test now first waits up to 2 s until all three mistaken nodes report their isolation. The bound on the caller is unchanged.
 
-A second reviewer's verdict: **looser by up to 2 s, and right.** A node can refuse only once it has found the other deployment. The test now also requires the isolation of
+A second model reviewer's verdict: **looser by up to 2 s, and right.** A node can refuse only once it has found the other deployment. The test now also requires the isolation of
 all three nodes. Until then `RecoverInstance` is accepted, even if a caller has already returned to the original nodes.
 
 ## Other checks that changed after 47ec827
@@ -422,7 +422,7 @@ all three nodes. Until then `RecoverInstance` is accepted, even if a caller has 
 `lost-machines` lets its operator force an instance only after a double fault: a member has lost its log, and another has restarted. Damage counted as a lost log only in a `log-` file,
 although a part file holds the data of log entries. It now counts there too (seed 12204060 in [open-seeds.md](open-seeds.md)). The history after the `force` is still checked without any excuse for a loss.
 
-A second reviewer's verdict: **looser, and right, but not as strict as it can be.** In that seed, two voters restart without a proof at entry 50 and wait for entry 51. Its only holder
+A second model reviewer's verdict: **looser, and right, but not as strict as it can be.** In that seed, two voters restart without a proof at entry 50 and wait for entry 51. Its only holder
 reads the damaged part and discards its replica, which is the limit of G9. The seed fails with the old check, and passes with the new one after one `force`.
 
 The check permits a `force` after damage to any part file, although the node keeps its replica if that part is already applied or abandoned. As with a `log-` file, it also counts a restart that
@@ -436,7 +436,7 @@ Both are in [open-seeds.md](open-seeds.md).
 - `raft-groups` skips the loss of a log while another node without a restart proof is shutting down (seed 13477426). It assumed that a shutdown takes at most a second. `causeDoubleFault` still injects that combination, with an operator.
 - In `operator`, a node that gets SIGTERM while its own DNS answer omits it counts as unavailable for G11, if the service has no spare (seed 13012228). That lasts until the procedure's end, and the bound is meanwhile 5 s instead of 2 s.
 
-A second reviewer's verdict: **both looser, and right.** Each seed fails at 29d4966 and passes at 35b9d04. Neither change excuses a lost commit.
+A second model reviewer's verdict: **both looser, and right.** Each seed fails at 29d4966 and passes at 35b9d04. Neither change excuses a lost commit.
 
 - In the first, node c shuts down from 8.5 s to 13.0 s, and b is destroyed at 10.8 s. That is the first limit of G9. The loss is now skipped, so the passing seed does not show that
   this history loses no commit. `causeDoubleFault` cuts the power instead of shutting down, so the combination is not quite the same. Injecting the loss and permitting `force` would be stricter.
@@ -449,7 +449,7 @@ A second reviewer's verdict: **both looser, and right.** Each seed fails at 29d4
 and no even placement followed within 90 s. In a run of that package alone, its 32 parallel tests waited 2,231 s for mutexes, at least 60% of it for that of the SQLite driver's allocator.
 With `-parallel 8` the package takes as long, 63 s against 62 s, and that test 6.6 s instead of 22 s. CI now uses that. No test or bound has changed.
 
-A second reviewer's verdict, from the diff: **right, with less load.** No assertion has changed, and the 3 minutes are [documented](../docs/nodes.md). The mutex is shared by all kernels of a process,
+A second model reviewer's verdict, from the diff: **right, with less load.** No assertion has changed, and the 3 minutes are [documented](../docs/nodes.md). The mutex is shared by all kernels of a process,
 so the contention between 32 tests does not occur in a deployment, although one node's instances do share it. The race detector now sees fewer schedules with starved goroutines. The timings were not repeated.
 `make race` lacked `-parallel 8`, and has it now.
 
@@ -460,14 +460,14 @@ so the contention between 32 tests does not occur in a deployment, although one 
 shorter value, before its instance moved. The audit now uses the value of the storing node, by which none of the 3,560 was early. That is **looser** after a move to a node with a longer value, and
 stricter after a move to one with a shorter value, as in 436 of those probes. The changed audit passes with the same arguments.
 
-A second reviewer's verdict: right. The promise is made when the key is stored, and the batch records that value in the same transaction as its keys.
+A second model reviewer's verdict: right. The promise is made when the key is stored, and the batch records that value in the same transaction as its keys.
 
 ## A clone that is noticed after the loss of a log
 
 `raft-groups` and `restart-proof` permit an operator if a host that was cloned reports its clone while another node's lost log is not yet repaired (seed 14508874 in [open-seeds.md](open-seeds.md)).
 That replica starts again without a proof. No commit may be lost.
 
-A second reviewer's verdict: **looser, and right.** The seed fails at 35b9d04, and passes with only f7be1f8 added, after one `force`. The clone of a stops at 11.5 s, b is destroyed at 12.6 s, and a learns
+A second model reviewer's verdict: **looser, and right.** The seed fails at 35b9d04, and passes with only f7be1f8 added, after one `force`. The clone of a stops at 11.5 s, b is destroyed at 12.6 s, and a learns
 of the later start at 13.1 s. The clone may have acknowledged entries that a lacks, so a must not vote on its own log. The scenario forces only after 30 s without convergence, and still permits no lost commit.
 
 The exemption relies on the library's own warning, and `wasCloned` is never reset. A false warning on a host that was cloned earlier would thus be excused during a loss. The limit of G9
@@ -475,7 +475,7 @@ now mentions that a running replica loses its confirmation in this way.
 
 ## Three errors of the audit
 
-A second reviewer's verdict, from the diffs: right. Extra attempts still need an interruption, and every second between two ticks or before the last client call still needs its tick.
+A second model reviewer's verdict, from the diffs: right. Extra attempts still need an interruption, and every second between two ticks or before the last client call still needs its tick.
 
 | Failure | Cause | Change |
 |---|---|---|
@@ -527,7 +527,7 @@ An asterisk marks a change that its author had not declared.
 | Two reproductions about retirement force `init`; `wrong-backup-displaces-right-one` lets the node refuse the wrong file | As strict. Their expected results are unchanged |
 | `late-service-confirms-empty-database` waits 8 s before the volumes are lost | **Looser.** The bug remains for a loss in the first seconds after a service is added |
 
-The reviewer's own changes are below and in [flaky tests](flaky-tests.md).
+The model reviewer's own changes are below and in [flaky tests](flaky-tests.md).
 
 ## Restoring the loosened safety checks
 
@@ -595,9 +595,9 @@ A model reviewer who had written none of them read the diffs up to 4d20564. An a
 | `docs/guarantees.md`: two limits of G8 are narrower, and saturated hosts are a known issue of G11 instead of an assumption | Stronger |
 | \* `docs/guarantees.md`: `ErrCommitUnknown` also follows a context that ends while another function blocks the commit | **Weaker:** one more case has no definite outcome. It is no wrong answer |
 
-The reviewer's own changes are in the previous section, in [flaky tests](flaky-tests.md) and in [untested fixes](untested-fixes.md).
+The model reviewer's own changes are in the previous section, in [flaky tests](flaky-tests.md) and in [untested fixes](untested-fixes.md).
 
-Three changes of that reviewer were read by a model that had not written them.
+Three changes of that model reviewer were read by a model that had not written them.
 
 | Change | Verdict |
 |---|---|
@@ -652,7 +652,7 @@ The checks that were kept have second readers above, and were not read again.
 
 ## Further checks that changed after a2f3810d
 
-The same reviewer judged these from their diffs.
+The same model reviewer judged these from their diffs.
 
 | Change | Verdict |
 |---|---|
@@ -755,7 +755,7 @@ A model reviewer, who had written none of them, read their differences from b445
 | Two scripts of time indexes lose `+00:00` | As strict for new databases. No script measures an unconverted one | |
 | Two tests of deferred hooks are deleted, and programs declare `ResultHooks` | Forced. The rolling deploy keeps one executable, which is stricter | |
 | A timeout with a delay in `TestDeadlineCancelsOpenCall`; three fields in `TestSubmitCarriesEveryFieldOfItsCall` | Forced. A passed deadline covers the former case, and the leader sets those fields | |
-| `TestTimedOutAttemptCannotCommit` reports progress on another goroutine; `TestCancelByFilterSparesChildWhoseParentCannotBeListed` adds `--method` | The reviewer's own changes, forced by its fixes, with the same assertions | |
+| `TestTimedOutAttemptCannotCommit` reports progress on another goroutine; `TestCancelByFilterSparesChildWhoseParentCannotBeListed` adds `--method` | The model reviewer's own changes, forced by its fixes, with the same assertions | |
 
 ## Checks that changed with early results, the health score and the archive
 
@@ -796,7 +796,7 @@ A model reviewer, who had written none of them, read the changes that the previo
 | The testbed writes a host's lock once its nodes have created their instances | No check changed | |
 
 `raft-groups` now has the step `markCurrent`, which takes up to 5 ms and fails one time in ten. Its 2,000 seeds, 500 of `restart-proof` and 200 of `raft-overload` pass.
-`TestOverloadCausesNoElectionAndNoDemotion` passes with it. The reviewer's own changes to tests are in [flaky-tests.md](flaky-tests.md#tests-on-starved-cores), and have no second reader.
+`TestOverloadCausesNoElectionAndNoDemotion` passes with it. The model reviewer's own changes to tests are in [flaky-tests.md](flaky-tests.md#tests-on-starved-cores), and have no second reader.
 
 ## Checks that changed from 63cdc8ef to 1c1c1823
 
@@ -824,7 +824,7 @@ A model reviewer, who had written none of them, read every changed test, script 
 | A lock across a wait with `WithConcurrencyLimit(1)` | It has its two histories and its script, and costs only liveness. But **the 3 s protect only short waits:** one longer wait ends the protection for the method until the next leader, and only the default limit of 4,096 keeps users from it. The cases with a higher limit left the known issues unfixed, and are a rule in `docs/configuration.md` |
 | A frozen file system | Narrower for a freeze. It now also names a stalled device, which was already true. It is a remaining race, not an undecidable case |
 
-The same reviewer read purge, terminate, callbacks, `callkernelpg`, the restore's first commits, the pruning of removed instances, the log's rotation and erasure, the page cache and the partial
+The same model reviewer read purge, terminate, callbacks, `callkernelpg`, the restore's first commits, the pruning of removed instances, the log's rotation and erasure, the page cache and the partial
 membership records. It found no way to lose data there, and wrote no test for them. [Erasure](erasure.md#review) and [child batches](child-batches.md) have what it did test.
 
 ## The script of runs of b445def9 in 441216e7

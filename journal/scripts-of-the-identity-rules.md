@@ -2,7 +2,7 @@
 
 The rules on [mixed versions](mixed-versions.md), [cold starts](cold-start.md), [one commit path](one-commit-path.md), [`init`](only-init-creates.md) and [fixed shards](fixed-shards.md) changed
 over 100 scripts in `testdata/bugs`. A model reviewer who had written none of that read the diff from b445def9, and asked of each script whether it can still detect its bug.
-The changes in the last column are that reviewer's own, and have no second reader.
+The changes in the last column are that model reviewer's own, and have no second reader.
 
 | Scripts | Verdict | Since then |
 |---|---|---|

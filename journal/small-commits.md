@@ -186,7 +186,7 @@ and so still pays for the monitor thread. The second row is the comparison on eq
 
 ### The early write lock against SQLite's source
 
-A second reviewer compared `indexlocks.go` with the transpiled `wal.c` of SQLite 3.54.1, and found no bug.
+A second model reviewer compared `indexlocks.go` with the transpiled `wal.c` of SQLite 3.54.1, and found no bug.
 
 | Case | Why it holds |
 |---|---|

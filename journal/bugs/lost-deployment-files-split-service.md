@@ -6,5 +6,5 @@
 - **Symptom:** The three nodes with the replicas, of five, lose both files and restart while the network and DNS show them only each other. They draw a second deployment id.
   After the partition both sides refuse each other, and `status` says so. The instance kept running with its row.
 - **Cause:** Only those files have the id, and a formed service without one looks like the end of the upgrade from 0579392.
-- **Fix:** Open, and not attempted. A fix is possible: store the id in the log, or in each database once it has format 7. That changes a format, and the round had no time left to test it in an upgrade.
+- **Fix:** Open, and not attempted. A fix is possible: store the id in the log, or in each database once it has format 7. That changes a format, which would have needed a test of an upgrade.
 - **Test:** `testdata/bugs/membership/lost-deployment-files-split-service`.
