@@ -4,7 +4,7 @@
 
 Replicas do not protect against a wrong `DELETE` or the loss of all disks, and a periodic backup loses every commit since it ran. Tools that follow
 SQLite's WAL know nothing of leaders, so they cannot continue across a failover. [Backups](../docs/backups.md) describes the result, and
-[the format](../docs/archive-format.md) its objects.
+[package `archive`](../internal/archive/doc.go) its objects.
 
 ## Decisions
 
@@ -76,7 +76,17 @@ The medians are 1,022 and 1,070, but the runs without the archive differ by a fa
 The p99 at that rate was higher with the archive in each pair. In the quietest pair, 5 ms more of it cost 41% of the capacity, because the p99 rises slowly with the rate near 50 ms. The lag was at most 1.18 s.
 
 Three more pairs at 95e9c9c8 had a quiet host, with waits of about 0.1 s: 2,259; 2,047; 1,762 calls/s per core without the archive, and 2,042; 2,102; 2,093 with it. The worst pair lost 9.6%.
-The p99 at the highest rate was again higher in each pair, by 1 to 16 ms, and the peak RSS by 8 to 25 MiB. [The manual](../docs/performance.md#archive) has the table.
+The p99 at the highest rate was again higher in each pair, by 1 to 16 ms, and the peak RSS by 8 to 25 MiB.
+
+| `capacity --skip-floor`, 4 cores | Without | With `--archive` |
+|---|---|---|
+| Calls/s per core | 2,259; 2,047; 1,762 | 2,042; 2,102; 2,093 |
+| At 336 calls/s per core: p99, ms, and CPU µs per call | 21; 19; 19, and 1,944; 2,004; 1,828 | 15; 20; 24, and 2,064; 2,054; 1,863 |
+| At 1,008 | 38; 35; 31, and 864; 842; 837 | 40; 39; 27, and 891; 854; 834 |
+| At 3,024 | 72; 60; 59, and 313; 312; 311 | 73; 62; 75, and 301; 311; 315 |
+| Peak RSS, MiB | 97; 93; 92 | 105; 118; 117 |
+
+The lag was at most 1.11 s.
 
 **Restores.** The first 8 MiB of commits are now applied to the parts in memory, which saves two reads and a second synced write of each of their pages. Later commits cost what they did.
 On three shared cores, 3 GB with 30,000 updates took 12.0, 7.5 and 4.2 s before, and 8.4, 3.2 and 3.2 s after; with 100 updates, 8.9, 2.7 and 2.9 s. On the idle machine, 10 GB with 100,000 updates
@@ -86,3 +96,7 @@ took 8.8, 7.0 and 6.8 s against 45.8, 8.6 and 7.1 s for the copy: **a ratio of 1
 
 No node ships a removed instance, so the service's first instance prunes it. The age of its last object says nothing about the time of its removal, since it may have been down before.
 An empty object therefore records when it was first missed. The objects of another id are never deleted, because that can be a staging deployment which shares the bucket.
+
+## The restore of 10 GB
+
+`go run ./internal/testing/bench/restore -table-bytes 10000000000` restored 10 GB in 8.8; 7.0; 6.8 s and 163 MiB. A synced copy took 45.8; 8.6; 7.1 s.

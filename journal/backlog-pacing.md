@@ -74,3 +74,27 @@ In the model, 24 of 100 callers had no turn after 20 s before, and none after. I
 
 It explains little of that run's tail. Of 176 sampled new calls to the returning service that took over 2 s, 148 were among the first of their caller and callee. An instance ended its first run
 10 to 26 s after the outage, although it had a leader after 4 to 10 s, and most drained their backlog within 6 s after that.
+
+## Figures with three replicas
+
+```sh
+go run ./cmd/testbed run backlog    # or scenarios/overload/backlog-NAME.yaml
+```
+
+A service returns to about 540,000 calls, with three replicas. Each cell has seeds 1 to 3, or seed 1, at `29d4966` on a virtual machine with 32 cores and one disk.
+Every run had 0 violations and 0 unfinished calls.
+
+| Shape | Drain, s | Fresh p99, ms | Its target |
+|---|---|---|---|
+| 100 callers and 15 callees | 19.7; 20.4; 25.5 | 38; 29; **242** | 50 |
+| `1000-callers`, at `6754787` | 39.0 | **713** | 250 |
+
+The next runs alternated with `b445def9`. They had tmpfs, and shared 32 cores: 8 for `backlog` and 4 for each other one. A dash is a run that had not ended after 110 s. None had a violation.
+
+| Drain, s, and fresh p99, ms, whose target is 250 | `f8d9fa9e` | `b445def9` |
+|---|---|---|
+| `backlog --duration 60s` | 22.4; 19.5; 17.3, and 231; 156; 107 | 24.5; 27.0; 20.0, and 211; 244; 324 |
+| `12-callers` | 35.1; 24.7; 21.6, and 244; 199; 217 | 36.1; 37.5; 34.5, and 332; 324; 213 |
+| `3-callees` | -; 52.2; 46.8, and **252**; 231 | -; -; 50.6, and 236 |
+| `slow-sync`, with a sync of 40 ms | 58.5; 51.8; 47.9, and **1,131; 967; 786** | -; -; 48.1, and 926 |
+| `retention --duration 55s --rate-factor 0.6`: only the p99 of its calls | 299; 31; 21 | 56; 991; 188 |

@@ -96,3 +96,37 @@ at 2.4 times the rate. The CPU per call at a fixed rate is unchanged, since paci
 **`cancel-race` has a worse tail.** With `--rate-factor 0.5 --duration 25s` on four cores and tmpfs, the p99 of its overhead is 62; 52; 71; 87 ms against 25; 19; 21; 23, for seeds 1 to 4.
 In one further run each, it was 35 before this work, 41 directly after the pacing, and 58 at 10bce9ec. There it was 60 without pacing and 78 without early results.
 So the cause is probably a later change, and is not found.
+
+## Fixed rates and memory at f13a002a
+
+The figures are of **`f13a002a`**, in three runs that alternated with the release `b445def9`, which was given today's capacity search and floor.
+They had an AMD EPYC virtual machine with 32 cores, a virtual disk and Go 1.26.8 to themselves. `taskset` selected the cores. Every run had 0 violations and 0 unfinished calls.
+
+| `capacity --skip-floor`, 4 cores | **`f13a002a`** | `b445def9` |
+|---|---|---|
+| Calls/s per core | **2,778; 3,022; 2,777** | 1,014; 837; 1,450 |
+| At 336 calls/s per core: p99, ms | 20; 14; 17 | 43; 30; 36 |
+| CPU µs per call | 1,888; 1,686; 1,916 | 1,882; 1,897; 1,884 |
+| At 1,008: p99, ms | 28; 28; 33 | 48; 40; 57 |
+| CPU µs per call | 876; 853; 846 | 896; 887; 882 |
+| At 3,024: p99, ms | 58; 44; 61 | 113; 86; 99 |
+| CPU µs per call | 314; 308; 310 | 313; 303; 300 |
+| Peak RSS, MiB | 93; 118; 115 | 110; 105; 115 |
+
+The gain is a lower p99 at about the same CPU time per call. The p99 rises slowly near 50 ms, so the result varies widely: [another machine](archive.md) had 1,762 to 2,259.
+In earlier runs, the floor made 12,264; 10,035; 11,116 calls/s per core.
+
+| 32 cores | CPU µs per call | p50, ms | p99, ms | Peak RSS, MiB |
+|---|---|---|---|---|
+| **`sparse --duration 6s`** | **2,406; 2,457; 2,400** | 4.4; 4.4; 4.4 | 9.0; 8.6; 9.7 | 67; 70; 68 |
+| Its floor | 1,099; 1,167; 1,089 | 2.5; 2.6; 2.3 | 5.0; 5.0; 4.2 | |
+| `b445def9` | 3,459; 3,482; 3,477 | 10; 11; 11 | 20; 23; 22 | 68; 70; 70 |
+| `867e59a`, with one copy; earlier runs | 2,551; 2,594; 2,429 | 4.3; 4.6; 4.2 | 10; 10; 9 | |
+| **`latency --duration 4s`** | 1,366; 1,537; 1,413 | **1.31; 1.47; 1.34** | 2.5; 2.9; 2.6 | 60; 60; 61 |
+| Its floor | 623; 669; 614 | 0.80; 0.90; 0.79 | 1.3; 1.4; 1.3 | |
+| `b445def9` | 2,274; 2,507; 2,373 | 2.11; 2.30; 2.18 | 3.4; 3.8; 3.5 | 58; 59; 57 |
+
+Unlike `b445def9`, a result now returns before the caller's final commit. Until that commit, the p50 is 1.92; 2.18; 1.95 ms in `latency`, and the p99 is
+58; 61; 59 ms in `capacity`, 74; 76; 67 ms in `dense` and 56 ms in each run of `sparse`.
+
+The peak RSS of `dense` was 200; 210; 253 MiB, against 255; 293; 259 at `b445def9`. [Raw I/O](raw-io.md) and [`dense`](dense-cpu.md) have further profiles.

@@ -86,7 +86,7 @@ per call help, so the request is now stored once (`storage-layout.md`). Filling 
 times the size and pages of 16 KiB cut the requests by 15 to 55%, but changed throughput by less than the noise of about 10%.
 
 More calls in flight give larger commits, and the p99 now has room for them. `dense` keeps its 256 loops and Go's default settings, so
-that releases stay comparable. `bench/compare.sh` adds a run that is tuned as the other systems are. `docs/performance.md` has both.
+that releases stay comparable. `bench/compare.sh` adds a run that is tuned as the other systems are. `docs/performance.md` has the comparison.
 
 ## Third attempt: the disk is half idle
 

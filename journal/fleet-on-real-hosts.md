@@ -74,3 +74,20 @@ which grows with a follower's delays. A shorter timeout would depose leaders tha
 
 That run is meant to follow once 100 hosts meet their targets, and they miss two: the p99 with faults, and the lost zone. It would take about 600 core-hours.
 Before it, replace hosts with missing links, since `init` needs a direct link to every node, and start the nodes 150 s before the load.
+
+## Method of the runs on 100 hosts
+
+Each figure is from one run on 100 virtual machines: `testbed run fleet --hosts ...` on every host, merged with `testbed check`. It has 600 instances
+with three replicas, and offers 33,500 calls a second for 300 s after a ramp of 30 s. The run without faults is a copy of the scenario with no `faults` and 70 s at that rate.
+The processors are AMD EPYC, and their speeds differ by up to a factor of two. Databases are on ext4 on a loop device. The network is a user-space tunnel that
+uses the hosts' cores, with a round trip of at least 2 ms. On one core, it took a fifth of the guest's CPU time, and the hypervisor stole 12 to 15% of the core.
+
+The nodes started at least 50 s before the load. Every run on 100 hosts held its rate, with 0 violations and 0 unfinished calls.
+
+**A lost zone.** With `--zones 3` and no other fault, 33 of 100 two-core hosts were partitioned for 30 s. No node of the two-node service was among them. The times include up to 0.9 s in which the partition
+reached the hosts. Both runs **miss** the target of 3 s. In the 20 s before the fault, the first had a p50 of 49 ms and a p99 of 311 ms, in a sample of short calls.
+
+| 200 takeovers | Opened: median; slowest | First result | Waiting calls served, slowest | p99 of all calls |
+|---|---|---|---|---|
+| `f5f45707`, after two hosts that were four times slower than the median had been replaced | 2.2; 4.8 s | 2.9; 5.1 s | **5.5 s** | 1.7 s |
+| `f3c9f04b`, with one defective host | | | **47 s** | 3.2 s |

@@ -62,3 +62,27 @@ second on each other instance. Other work kept the 32 cores and the disk busy.
 
 With a table of 100 MB and nodes of b70e4a4 in the service, every combination took one attempt and ended with equal tables. An upgraded leader stayed at 177 MiB. The older
 nodes, and upgraded followers of an older leader, whose parts are not marked, needed 800 to 970 MiB.
+
+## Figures of migrations, with their commands
+
+```sh
+go test -run '^$' -bench LargeSchemaChange/index -benchtime 1x ./internal/apitest    # or LargeSchemaChange/rebuild
+```
+
+On 5 million rows of 80 bytes, the process peaks at 89 MiB for `CREATE INDEX` and at 56 MiB for a rebuild (commit `294e22d`, on an AMD EPYC
+virtual machine).
+
+```sh
+go run ./internal/testing/bench/migration    # Needs about 20 GB of disk; --table-bytes selects another size.
+```
+
+That command runs three nodes with six instances. One instance rebuilds a table of 2 GB, while each other one commits 100 updates a second. These are three runs
+on 32 cores of an AMD EPYC, with one virtual disk for all nodes and other work on the machine (commits `cbe28a6` to `3845eca`):
+
+| | |
+|---|---|
+| Attempts; elections | 1; 0 |
+| `Migrate` returns after | 54, 83 and 100 s. Every replica has applied it 20 to 30 s later |
+| Peak resident memory of any node | 267 MiB |
+| p99 of the other instances' updates | 55, 94 and 192 ms, against 18, 50 and 62 ms before. The slowest took 443 ms |
+| An `Update` of 600 MB is refused after | 2.5 s (one run) |

@@ -146,3 +146,15 @@ between two would mean rolling one back and encoding it again, which was not bui
 
 With about 100 large calls at once, on the 4 busy cores, the p99 is 270 to 370 ms for requests (230 to 320 before), and 1.2 to 2.5 s for echoes (2.1 to 2.8 before). Responses have no credit in
 bytes, so they exceed the 16 MiB of queued frames, and small frames then wait in the paused connection.
+
+## Small calls beside large ones at 8ad5ef7
+
+These are from `testbed bench`, on an AMD EPYC virtual machine.
+
+| Beside two 4 MiB calls a second; `8ad5ef7`, 32 idle cores, `--duration 20s --warmup 2s` | Small calls: p99, ms | Large calls: p50, ms |
+|---|---|---|
+| `large-requests` | 55; 60; 59 | 63–71 |
+| `large-responses` | 62; 79; 64 | 92–101 |
+| `large-echoes`, on two machines | 85; 71; 83, and 121; 94; 88 | 133–156 |
+
+A 4 MiB payload holds a writer for 25 to 40 ms. A small call usually waits for at most one, and for two or three when large calls overlap.

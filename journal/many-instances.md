@@ -29,3 +29,14 @@ not measured alone.
 
 128 instances take 1.9 to 2.3 s and 0.39 GiB, and 1,024 take 2.9 to 3.1 GiB over the three nodes, so about 1 MiB per copy. Idle, they used 28 to 32% of a core before
 nodes became quiescent. The profile is now the creation of databases: their schema, prepared statements and syncs.
+
+## Figures with their command
+
+```sh
+go test ./internal/testing/bench/paths -run '^$' -bench NewKeyedService/instances=1024 -benchtime 1x
+```
+
+| A new keyed service on three nodes, 8 cores, `61df8a6` | Forming and 3,000 calls, s | Peak RSS of all nodes, MiB |
+|---|---|---|
+| 128 instances | 1.9; 2.2; 2.3 | 386 to 406 |
+| 1,024 instances | 10.6; 11.0; 9.4 | 2,904 to 3,191 |

@@ -64,3 +64,9 @@ None.
 | `operator`, 29d4966, 13012228 | An error of the check. A node of three got SIGTERM while its own partial DNS answer omitted it, so it gave up its vote, as documented. It returned while one of the two voters was down, which is the second limit of G9 | The monitor counts such a node as unavailable until the service has all its copies. The seed passes with that. Requiring the leader's answer too would instead keep a really removed node voting under stale DNS |
 | `restart-proof`, 35b9d04, 14508874 | An error of the scenario. A clone had superseded a replica, which learned that only after another node had been destroyed. Its new start had no proof, which is the double fault | The scenario recognizes that, and calls its operator. The seed passes after one `force`, and loses no commit. There is no scripted test |
 | `raft-groups`, 35b9d04, 14466907 | A false warning of a clone. An empty replica had logged its first start, and so never raised its generation above those of its removed predecessors. A former member later passed one of those on | It raises it once. That changes the seed's run, so I also applied it to that one start alone, with which the seed passes. It now has [a test](untested-fixes.md) |
+
+## Speed and the largest run
+
+`go run ./cmd/testbed sim --scenario NAME --seed FIRST --seeds COUNT` runs 1 to 15 seeds per core-second, with the invariants checked in every cycle.
+
+At `690bdaa`, none of 100,500 new seeds of twelve scenarios failed.

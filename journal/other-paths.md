@@ -3,7 +3,7 @@
 ## Problem
 
 Steps, children, remote requests and large payloads had been timed with one copy only, and a booking of `freight` took 10 ms of CPU.
-All figures are from 6 cores of a machine that other work oversubscribed. docs/performance.md has the whole table.
+All figures are from 6 cores of a machine that other work oversubscribed. The last section has the whole table.
 
 ## A booking
 
@@ -113,3 +113,65 @@ against 257; 265; 267 at the owner, but 339; 364; 311 against 305; 353; 326 at a
 
 **What remains.** A `map[string]any` of 900 KB takes 163 ms, as it still goes through `encoding/json` twice. Echoes of 64 KiB and 4 MiB take 3.7 and 180 ms of CPU, the latter 1.8 times its roofline. In their profiles, copies are
 17 to 21% but none exceeds 2.5, page faults 6 to 8%, and AES 7 to 10%. The booking was not profiled again.
+
+## The figures of each path, with their commands
+
+```sh
+go test ./internal/testing/bench/paths -bench 'Operations|Lookups|Payloads|LargeDatabase'    # -replicas 1 for one copy
+```
+
+Caller and callee each have one instance on three nodes of `OpenNode`. All six share one process, with mutual TLS and an integer as the payload. Busy means 256
+closed loops, or 16 for the echoes. Ranges cover three runs of `fe3061e`, on 6 cores of an AMD EPYC virtual machine whose
+cores and disk other work oversubscribed up to twice. A log entry is one commit, or 64 KiB of a large one.
+
+| Operation | Log entries, alone | Alone: p50, ms | Busy: CPU µs | Busy: p99, ms |
+|---|---|---|---|---|
+| Short call | 3 | 4.1–6.5 | 97–128 | 47–244 |
+| With a deadline, routing key, label or idempotency key | 3 | 2.5–5.6 | 59–116 | 18–137 |
+| With one of 100 ordering keys | 3 | 3.7–8.7 | 109–176 | 44–65 |
+| Long handler | 4 | 4.1–6.7 | 120–146 | 47–55 |
+| With four `Do` steps | 8 | 10–15 | 266–382 | 72–99 |
+| With four parallel children | 15 | 15–18 | 678–816 | 186–278 |
+| Long call, cancel and `WaitCancel` | 5 | 4.2–7.6 | 109–156 | 28–42 |
+| `WatchStatus` over four progress reports | 12 | 8.4–16 | 212–347 | 52–93 |
+| `SubmitAndWait` at a node that does not run the instance | 3 | 3.1–8.8 | 166–210 | 46–64 |
+| Timer, set and fired | 2 | 1.7–7.4 | 57–78 | 17–37 |
+| Query | 0 | 0.12–0.22 | 65–95 | 18–26 |
+| `GetStatus` among 200,000 finished calls (one run) | 0 | 0.014 | 31 | 4.7 |
+| Update of a random row in 1 MB (one run) | 3 | 2.9 | 93 | 13 |
+| The same in 1 GB, 60 times the cache | 3 | 3.5 | 151 | 36 |
+| Echo of 64 KiB, JSON | 6 | 11–16 | 5,520–6,470 | 89–108 |
+| Echo of 4 MiB, JSON; CPU alone | 195 | 197–250 | 317,000–366,000 |  |
+
+With the machine mostly idle, the p50 alone was 2.9–3.4 ms for the short call. In a later survey, the echoes took 3.7 and 180 ms of CPU.
+
+The following had 32 cores that were oversubscribed two to four times.
+
+| Path | Result |
+|---|---|
+| 100,000 runs that wait for a signal (`BenchmarkWaitingRuns`, three runs) | They start in 8.8 to 12.3 s and take 31 to 33 MiB of heap. A restart takes 10 to 19 ms, and signalling all 18 to 25 s |
+| A search by label among 1,000 and 5 million calls, mean of five | 6 and 50 ms in Go, 21 and 85 ms with the CLI. A filter without an index takes 2.9 s among 5 million |
+| Re-drive of 1 and 10,000 calls, until they are done | 50 ms and 8.3 s |
+| A day of idempotency keys at 56 calls/s, with requests of 256 bytes (`go test ./internal/integration -run '^$' -bench KeyStorage -benchtime 1x`, one run of about 20 minutes) | 178 bytes per call and copy at the caller beyond the response, and 6 at the callee |
+| 10,000 inserts in one `Update` (`go test -C sqllibraries -bench Insert`, three runs) | 21 to 25 ms on `Tx`, 39 to 44 ms on `Tx.DB`, and 652 to 677 ms with GORM's `Create` |
+| `status`, `calls show` and `calls list` on 300 instances (`go test ./cmd/callkernel -bench FleetOf300`, three runs) | 318 to 590, 452 to 536, and 325 to 485 ms |
+
+### Queries and HTTP
+
+Medians of three runs at an earlier commit, on 32 cores that were oversubscribed about twice. A difference below a factor of two shows nothing.
+Callers and callees share one process and use loopback without TLS.
+
+| `cd bench && go test -bench BenchmarkQuery` | Plain gRPC | Query, one copy | Query, three copies |
+|---|---|---|---|
+| 256 B, one at a time | 158 µs | 108 µs | 238 µs |
+| 1 MiB, one at a time | 3.9 ms | 6.2 ms | 6.9 ms |
+| 256 B, concurrent, time per request | 55 µs | 53 µs | 55 µs |
+
+A query of a replicated instance costs one more round trip, to confirm its leader. Concurrent queries share it.
+
+| `go test ./callkernelhttp -bench BenchmarkInterfaces`, three nodes | In Go | Through HTTP |
+|---|---|---|
+| Submit and wait, 256 B | 8.2 ms | 7.7 ms |
+| Submit and wait, 1 MiB | 46 ms | 63 ms |
+| Query, 256 B | 0.28 ms | 0.63 ms |
+| Query, 1 MiB | 22 ms | 35 ms |

@@ -128,3 +128,20 @@ The second row is probably the limit below: calls that are submitted among the 5
 - A transaction is indivisible, and its content unknown beforehand. One with 50,000 cancels blocks the writer while it runs, and a call that
   is submitted in the middle of 50,000 transactions waits like any of them.
 - In a large directory, the first loss on a connection is repaired after 1 ms per instance instead of 200 ms.
+
+## Figures on real processes
+
+```sh
+go run ./cmd/testbed run overload    # or overload-replicated, or failover-saturated
+go run ./cmd/testbed run scenarios/overload/NAME.yaml --replicas 1
+go test ./internal/testing/bench/paths -run '^$' -bench MassCancel -benchtime 1x
+```
+
+The target is a goodput of 0.9, and of 0.8 in the worst 5 s. `overload` **misses** the second while 900 senders reconnect after a restart ([causes](takeovers.md#overload)).
+
+| Scenario | Commit, and cores | Result | Peak RSS, MiB |
+|---|---|---|---|
+| `overload`, two runs | `4437d98f`, 32 | Capacity of 1,495 calls/s. Goodput of 1.08; 0.92, and **0.23; 0.09** in the worst 5 s | |
+| `overload-replicated`, three runs | `29d4966`, 32 | Capacity of 7,971; 4,855; 6,390 calls/s. Goodput of 0.99; **0.83**; 1.35, and 0.80; **0.65**; 1.07 in the worst 5 s | 243; **278**; 165 |
+| `pair-backlog-slow-sync`, with one copy, whose commits then had one sync instead of [two](one-commit-path.md) | `332f43a`, 32 shared | Drains at about **0.4** times the rate of `pair-backlog` | 203 |
+| `MassCancel`, in transactions of 100; of 1 | `bff62e5`, 6, tmpfs | p99 of 137 to 156 ms; 154 to 295 ms for other calls, and 193 to 209 ms; 178 to **311 ms** for other cancels | |

@@ -53,3 +53,19 @@ have confirmed the list. The cost is that a listed service's first limit needs a
 
 About 1,100 lines of product code. A method without a limit pays one length check per job. `BenchmarkCallsBesidePauses/0` (1,000 calls without options), five alternating runs
 without and with rate limits, priorities and their fields: 23.5 to 25.7 ms (median 24.3) and 22.8 to 26.8 ms (median 23.8); 42,500 to 44,300 and 43,100 to 44,400 allocations.
+
+## Figures with their command
+
+`go run ./internal/testing/bench/ratelimit` runs three processes each of a caller and of a callee with 16 instances and a limit of 100 per second. One tenant has 100,000 calls for one instance.
+With all processes on three shared cores of an AMD EPYC:
+
+| | Requests in a sliding second: fewest, mean, most | Start of an urgent call: median, slowest | Of another tenant's call |
+|---|---|---|---|
+| No faults | 94, 95.3, 97 | 11 ms, 18 ms | 18 ms, 24 ms |
+| A node is killed or paused every 6 s | 10, 90.1, 100 | 9 ms, 575 ms | 19 ms, 274 ms |
+| The same, `-spread` over all instances | 53, 92.9, 100 | 18 ms, 1,100 ms | 265 ms, 1,091 ms |
+| No faults, `-provider-latency 300ms` | 90, 95.0, 100 | 7 ms, 17 ms | 19 ms, 56 ms |
+| No faults, `-spread` | 84, 95.9, 100 | 22 ms, 76 ms | 268 ms, 336 ms |
+| No faults, `-limit 3000` | 2,807, 2,858, 2,911 | 5 ms, 9 ms | 4 ms, 11 ms |
+
+The rows with faults are from `-faults 72s`, with `-seed 5` and `-seed 7`. Their times include the failovers.

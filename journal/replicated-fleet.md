@@ -50,3 +50,11 @@ The last three builds also counted a sample of their sends. No row had a violati
 
 On two-core hosts with faults, b0ef0d7 had a p99 of 868 ms, 945 moves and a slowest failover of 17.1 s, where 7b9c12b had 299 ms, 116 and 11.2 s on other hosts. Nodes handed their instances
 over 565 times for a broken link, so I suspect those moves, but did not test it. A congested node also repeats its searches less often now, which may lengthen a failover.
+
+## Power losses and destroyed hosts, in total
+
+**Power loss.** Six one-core hosts at `8c3196c` ran `lost-hosts` for 130 s, with every call watched and without its kills. One host lost power three times, and all six at once four times,
+while the logs used `O_DIRECT` and asynchronous I/O. None of 77,549 calls was lost, unfinished or in doubt, and no operator was needed.
+
+**Destroyed hosts.** `fleet` at `90bbc68` lost five of 100 two-core hosts at once, which held no two copies of one instance, and none of 10,553,112 calls. On nine one-core hosts at `486900a`, seven were destroyed and replaced with empty disks, one at a time, and all nine lost power at once
+twice. None of 337,166 calls was lost, unfinished or in doubt, and no operator was needed.

@@ -92,3 +92,32 @@ The witnesses repeat the totals to each other every second. Without that, replac
 | `autoscale` | `failover_max_seconds` was always 0.25 s, the window in which the calls that meet a fault are selected |
 | `lost-machines` | It destroys two nodes for good, 32 s apart, and rolls back a third in between. With replacement after 10 s that lost nothing. With demotion after 60 s and replacement after 5 minutes, four instances waited for `force`, and those on exactly these three nodes lost 322 to 416 commits. 9702849 removed a dead node's entry after 5 s. That is undone, since a crashed process is now [replaced after 20 s](replacement-before-demotion.md) |
 | `lost-hosts` on six virtual machines, twice | 431,409 and 305,380 calls, 101 and 69 kills, 10 and 9 power losses of a host, and every host destroyed and replaced: nothing lost, in doubt or forced |
+
+## Results of the scenarios up to f13a002a
+
+[testbed.md](../docs/testbed.md) defines the figures. Every run had three replicas, 0 violations, 0 unfinished calls and no lost commit.
+The first table has seeds 1 to 3, alternately, on an AMD EPYC virtual machine with 32 cores. Its host was contended: the virtual CPUs waited for it for 2 to 71 s per seed and commit.
+
+| `testbed run --duration 30s` | **`f13a002a`** | `b445def9` |
+|---|---|---|
+| `cancel-race`, 32 cores, 20 kills: cancels/s | 1,984; 1,994; 1,997 | 1,985; 1,995; 1,997 |
+| p99 of all calls, ms; **worse** in two runs | 96; 95; 53 | 85; 76; 60 |
+| p99 of cancels, ms; **worse** in two runs | 60; 47; 23 | 46; 43; 25 |
+| Peak RSS, MiB | 223; 191; 204 | 414; 248; 328 |
+| `failover`, 8 cores, 16 kills: slowest failover, s | 1.11; 0.90; 0.84 | 1.18; 0.85; 0.85 |
+| p99 of all calls, ms | 186; 147; 266 | 225; 128; 283 |
+| Peak RSS, MiB | 173; 193; 179 | 162; 227; 165 |
+
+In one run of `gray-failures --seed 3` there, a slow leader kept its instance for at most 4.6 s, against a target of 10 s. It had 5 failovers, 5 moves and a p99 of 713 ms for all calls.
+
+The other scenarios ran at `3b026d0` unless stated, on 8 cores of such machines. They had no call in doubt or operator action.
+
+| `testbed run` | Result with three replicas |
+|---|---|
+| `failover-silent`, at `690bdaa`, seeds 1 to 3 | About 55 takeovers. The slowest took 1.54; 1.35; 1.66 s, and in four later runs on shared cores **1.6 to 2.1 s**. p99 of all calls: 1.0 s |
+| `rolling-deploy`, likewise | 76 moves and no failover. p99 of all calls: 51; 58; 47 ms |
+| `crash-loop`, at `690bdaa` | No snapshot, and a `stalled_share` of 0.001. The slowest failover took 0.17 s with a majority, and 12.9 s while one was down. p99 of all calls: 16 s |
+| `operator`, at `690bdaa` | 101 moves, 96 snapshots, and a `stalled_share` of 0.059. p99 of all calls: 7.9 s |
+| `rebuild` | A replica of 5 GB is rebuilt in 39 s. The p99 is 18 ms meanwhile, against 16 ms overall, and the largest node takes 255 MiB |
+| `freight --duration 8s`, at `53a9cef` | 322; 322; 312 bookings/s, with 13 ms of CPU each and a p99 of 0.93; 0.87; 0.84 s, HTTP requests and restarts included |
+| `backlog-10x`, at `b280d7a` | Drains in 171 s, with a fresh p99 of 24 s |
