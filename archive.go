@@ -11,6 +11,10 @@ import (
 
 // ArchiveConfig makes the node that runs an instance copy each of its commits to an archive, from which "callkernel restore" writes the state
 // of any time. No call waits for the archive. Give every node of a service the same value. Exactly one of Directory and Store is required.
+//
+// To rotate the key, add a line with the new one to KeyFile on all nodes, and then move it to the top. Keep the old one for
+// Retention and two more days. The nodes do not delete the objects below SERVICE/ID of a service that "callkernel init --replace"
+// has replaced, since they could belong to another deployment.
 type ArchiveConfig struct {
 	// Directory is a path at which all nodes of the service see the same files, such as a network volume. It is created if it does not
 	// exist. Several services can share it.

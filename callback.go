@@ -14,6 +14,10 @@ import (
 // Callback is the typed declaration of an answer that a long handler gets from an outside system, such as a provider's webhook.
 // The handler creates a token and gives it away. Whoever has the token can complete one wait of that run, once, at any node of
 // the handler's service. A payload has at most 64 KiB.
+//
+// A token has 160 random bits, and stays the same through replays and failovers. A re-drive keeps the token and its payload, and
+// opens a wait that had timed out again. If it repeats the work between Create and the wait, as after [Method.OnAbort], it gets a
+// new token. If only a part of that work was undone, it is refused.
 type Callback[T any] struct {
 	name  string
 	codec Codec

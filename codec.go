@@ -44,6 +44,30 @@ type SchemaCodec interface {
 //		AmountCents int      `json:"amount_cents" callkernel:"formerly=cents"`
 //		_           struct{} `callkernel:"removed=coupon,removed=note"`
 //	}
+//
+// A field may also change the case of its name, or its type if the new one holds the value exactly. These rules hold at any depth.
+//
+// Marshal refuses the following values. The alternative is in parentheses.
+//
+//   - A string or map key that is not valid UTF-8 ([]byte).
+//   - An integer beyond 2^53 in an interface value (a typed field or a string).
+//   - A struct whose content is only in unexported fields, such as the result of errors.New (exported fields or a marshaler).
+//   - Two fields with one name, also through embedding, or an unexported field with a json tag (distinct exported fields).
+//   - A struct that embeds a marshaler or an unmarshaler, such as time.Time, beside other fields (a named field).
+//   - A value whose marshaler has a pointer receiver and would be skipped, such as a big.Int (a pointer).
+//   - An interface with methods, or a type with a marshaler but no unmarshaler (a concrete type with both).
+//   - A pointer to a value that is encoded as null (a struct around that value).
+//   - An embedded pointer to an unexported struct, or to one with only omitted fields (a named field).
+//   - Two map keys with one text, or a key of kind string whose UnmarshalText needs its MarshalText (string keys).
+//   - A time whose zone offset has seconds (UTC).
+//   - NaN, infinity, a cycle, or more than 10,000 levels.
+//
+// Unexported fields beside exported ones are not sent, and a json.RawMessage keeps its value but not its spelling. The memory limit
+// of a decoded payload does not cover what a custom marshaler or unmarshaler allocates.
+//
+// The kernel stores 4 bytes beside the payload for each omitted field, and for each field that could be base64 or whose name the
+// type has twice. They count toward MaxPayloadBytes. A codec that wraps JSONCodec lacks them, so it takes an added field beside an
+// empty optional one for a rename.
 type JSONCodec struct{}
 
 // Marshal implements [Codec].

@@ -30,6 +30,10 @@ type Pause = base.Pause
 //
 // Calls wait, and can be cancelled or reach their deadline. A running attempt continues until it returns, fails, sleeps, or waits for a
 // child or a signal. Hooks, timers and queries are not paused. "callkernel pause" pauses every instance of a service.
+//
+// Retries wait too, even past [Run.DisableCancel], and use up no attempt. The timeout of a [Run.Select] keeps running, but a
+// [Callback] stays open until the pause ends, and then wins against that timeout. A drain waits for the paused runs. Pause needs
+// database format 8.
 func (k *Kernel) Pause(ctx context.Context, request PauseRequest) (Pause, error) {
 	var pause Pause
 	if err := k.engine.Apply(ctx, func(machine *protocol.Machine) (err error) {

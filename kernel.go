@@ -31,6 +31,13 @@ type Kernel struct {
 // instances, in the directory PATH.replicas. An empty, old or damaged disk is restored from the other nodes. If no
 // majority answers within two seconds, Open returns a kernel whose methods wait for one. The first start of an instance
 // needs all of its replicas' nodes.
+//
+// Start the admin server before Migrate and Start, which wait for "callkernel init". Register handlers before Start. Exit with
+// [Kernel.Err] once [Kernel.Done] is closed, so that a supervisor restarts the process.
+//
+// To change a program to [OpenNode], move its registrations into NodeConfig.Setup, set DataDirectory so that DataDirectory/NAME.db
+// is the former Path, and restart the nodes one by one. Leave SchemaVersion at 0 while a node may have to return to Open, which
+// refuses a database with a higher one.
 func Open(ctx context.Context, config Config) (*Kernel, error) {
 	options, err := config.buildPinnedOptions(ctx)
 	if err != nil {
@@ -99,7 +106,13 @@ func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 //
 // It has no size limit, and needs little memory on any replica. The instance commits nothing else meanwhile, so call
 // Migrate before [Kernel.Start]. If fn changes no table and no row, the check is skipped. Under [OpenNode], fn is
-// rolled back and repeated later if it runs no SQL for 20 s during a deploy, or for 10 minutes otherwise.
+// rolled back and repeated later if it runs no SQL for 20 s during a deploy, and otherwise for a minute. The last replica
+// to try gets 10 minutes.
+//
+// It needs a few times CacheBytes of memory, and 2% of the changed pages. Each replica needs disk space for the database's growth
+// and for the changes. Without that on a majority, Migrate returns [ErrDiskFull] and frees the space. [Kernel.Update] can create
+// and alter tables too, but refuses to drop one that an ON DELETE action refers to. Run a script that has BEGIN and COMMIT on
+// [Tx.DB].
 func (k *Kernel) Migrate(ctx context.Context, fn TxFunc) error {
 	return k.engine.Migrate(ctx, adaptTxFunc(fn))
 }

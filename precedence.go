@@ -9,6 +9,9 @@ import (
 // WithPriority starts the call before the waiting calls of its method that have a lower priority, from -100 to 100. Those wait for
 // as long as calls of a higher one do. It neither interrupts a running handler nor passes an earlier call with the same
 // [WithOrderingKey]. Default: 0, and for a child call that of its parent.
+//
+// Under a rate limit, priorities hold across the instances and the methods of that limit. A request above 256 KiB goes first only
+// in its caller's next turn of flow control. Priorities and fairness keys need database format 8 at the caller and the callee.
 func WithPriority(priority int) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		if priority < -wire.MaxPriority || priority > wire.MaxPriority {

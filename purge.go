@@ -32,6 +32,10 @@ type CallReference = base.CallReference
 //
 // It handles one level. Pass PurgeReport.Calls to each instance of this service and of CallReference.Service, and so on until no
 // report has any. "callkernel purge" does that.
+//
+// A repeated idempotency key still finds its call, but returns [ErrCommitUnknown] for a request of another struct type, since too
+// little is left to prove a conflict. [Method.Wait] returns [ErrExpired] for a purged call that is done. A caller that is restored
+// to a time when the call was open has it in doubt.
 func (k *Kernel) Purge(ctx context.Context, request PurgeRequest) (PurgeReport, error) {
 	return k.engine.Purge(ctx, &request)
 }

@@ -15,6 +15,9 @@ import (
 //
 // A query is not stored and costs no sync. It sees every commit that the owner had confirmed when the query began, also
 // across a failover. Its handler can run more than once.
+//
+// Its service must assign its shards. Like a call, a query waits until a peer has confirmed a new database, which might replace a
+// lost one.
 type Query[Req, Resp any] struct {
 	name    base.MethodName
 	options methodOptions
@@ -40,6 +43,12 @@ func (q *Query[Req, Resp]) Service() string { return q.name.Service }
 
 // Handle registers the query's handler, which runs like the function of [Kernel.View]. Its context ends when the caller
 // stops waiting. Like every registration, Handle panics after [Kernel.Start], and Start reports any other misuse.
+//
+// An instance holds up to 4,096 queries of one kind, or [WithConcurrencyLimit]. It runs as many of their handlers at once as fit 32
+// MiB, by the size of recent responses, and at least 8. A burst starts with 8 and gains one with each response, up to 64. That
+// delays a query by at most a quarter of the part of its timeout that the handler's last duration leaves. Further queries wait,
+// oldest first; after a handler has been interrupted, the newest goes first until the next response. A handler may run other
+// queries with its context, and these limits apply separately to each of up to 8 levels of nesting.
 func (q *Query[Req, Resp]) Handle(k *Kernel, handler func(ctx context.Context, tx *Tx, request Req) (Resp, error), options ...HandlerOption) {
 	policy, err := q.options.policy, q.err
 	for _, option := range options {

@@ -17,6 +17,18 @@ import (
 // An attempt that waits for a permit is treated like one that sleeps.
 //
 // count is from 1 to 1,000,000,000, and period from 100 ms to 31 days. Default: none.
+//
+// A Do follows at once if it begins within 3% of the period. A permit stays in use until its function returns, if functions take
+// less than 3% of the period on average, and otherwise for that 3%, at most 1 second. A request that reaches the outside system
+// later, as from a paused process, can add to a later period.
+//
+// Each instance owns a share of the permits, and lends what it does not use. A share is unused while its instance is unreachable,
+// and for up to two periods plus 2 seconds afterwards, or one period plus 10 seconds after a recovery. Without Service.Instances, a
+// share grows only once all instances run and list the same instances, and after a change only one period plus 10 seconds later.
+// Before database format 8, an instance has only its own share, which can be 0.
+//
+// During a rollout, the higher count applies. With another period or name, or without a limit, each instance follows its own
+// release.
 func WithRateLimit(count int, period time.Duration) HandlerOption {
 	return func(policy *protocol.Policy) {
 		policy.RateLimit = protocol.RateLimit{IsSet: true, Rate: ratelimit.Rate{Count: count, Period: period}}

@@ -103,6 +103,44 @@ type RedriveOptions struct {
 // starts, that call counts as failed here and in [CallFilter]. So does a compensation that its deadline has cancelled.
 // Redrive returns [ErrInvalidArgument] for a call that has not failed,
 // for a child whose parent has to be re-driven instead, and while the hook of [Method.OnResult] is pending, except in that hook.
+//
+// An ordered call joins the end of its queue. A resubmission with the idempotency key still returns the failed call. A detached
+// child of a done parent is re-driven by itself. A failed call that its caller has tried to cancel needs RedriveOptions.Force.
+//
+// # Replay
+//
+// The wait for compensations includes the calls that OnAbort has submitted to other instances, and the calls and timers of their
+// hooks; cancel such a timer to end it. It does not include calls that their handlers make without waiting.
+//
+//   - The new run inherits [Run.DisableCancel] with the steps, unless a hook has undone work of the failed run.
+//   - A done child returns its result whatever the new request is, and an open detached one continues.
+//   - A failed or cancelled child counts as an effect if it had completed a Do or a child. Calling another method in its place then
+//     suspends the run, and a routing key of another instance is refused.
+//   - If the handler went on to an effect without the result of such a child, the child keeps its outcome and its id until a wait
+//     re-drives it. A signal, a read of its status or a later call with its ordering key re-drives it only if the failure of its
+//     parent had cancelled it. It keeps its outcome if the application has tried to cancel it, or reads its status before the last
+//     effect.
+//   - A saved error or choice of [Run.Select] is replayed if an effect, a received signal or a call outside steps followed it.
+//   - The run is suspended if a repeated step selects a branch without a signal that was received, or if the handler reads, signals
+//     or cancels the old call of a repeated child.
+//
+// # Refusals
+//
+// The new call fails with [ErrRedriveRefused], before its handler starts, in these cases. If it is a child, a wait for it fails the
+// parent with the same code, so that the parent takes no fallback.
+//
+//   - The callee lacks the steps, or has been recovered from a backup that may have those of an earlier run.
+//   - An effect that stands follows an undone step, or was saved under database format 6 or earlier by a run that is a re-drive
+//     too.
+//   - A compensation has failed, was cancelled or has expired.
+//   - A child that has to be re-driven had started at a callee of wire version 2.
+//
+// No call is made if an operator has resolved the call, if it is a forced re-drive that never started, or if the caller has lost
+// commits since. The same holds for a call with an OnResult hook if release b445def9 has moved the shard of the run that made it;
+// make that call again on the new owner.
+//
+// Config.FailureRetention counts from the end of each run, so a re-drive that does not reach a failed child does not renew that
+// child's steps.
 func (tx *Tx) Redrive(_ context.Context, id CallID, options RedriveOptions) (CallID, error) {
 	return tx.unwrap().Redrive(id, options.Force)
 }

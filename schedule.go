@@ -12,6 +12,9 @@ import (
 )
 
 // Schedule describes a recurring call; see [DeclareSchedule].
+//
+// In Cron, "L" is the last day of the month, and "FRI#3" the third Friday. If both day fields are restricted, either may match. "?"
+// is allowed only as a whole day field, and there is no field for the year.
 type Schedule struct {
 	// Name identifies the schedule within its service, so it must stay the same across releases.
 	Name string
@@ -71,6 +74,11 @@ const (
 //
 // To change or remove a schedule, deploy a release that declares it differently or not at all. An instance declares at most
 // 256 schedules. Like every registration, DeclareSchedule panics after [Kernel.Start], and Start reports any other misuse.
+//
+// A schedule that is declared again after its removal starts with the next tick, and a changed one catches up on a minute at most.
+// During a drain, ticks continue only while earlier work is open. After a step of the clock forward that lasts 10 minutes, or
+// through a restart of all replicas, the skipped ticks count as missed. If the clock then steps back, those that have not fired do
+// so at their time, for the last four such steps.
 func DeclareSchedule[Resp any](k *Kernel, declaration Schedule, method *Method[Tick, Resp], options ...CallOption) {
 	options = slices.Clone(options)
 	if declaration.EveryInstance {

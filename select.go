@@ -27,6 +27,9 @@ type Case interface {
 // The run holds no concurrency slot meanwhile. If it waits for a signal for 5 seconds, or as described at [Run.Sleep],
 // Select ends the handler's goroutine and the run waits on disk. A new attempt starts when the wait is over.
 // A wait whose ctx has a deadline keeps its goroutine instead, so prefer [After].
+//
+// At most one case is an [After]. After a deploy that changes the cases, a run that waits on disk for a signal starts a new
+// attempt, at up to 640 runs per second. Any other run sees the new cases once its present wait ends.
 func (r *Run) Select(ctx context.Context, name string, cases ...Case) (index int, err error) {
 	waitCases, err := collectCases(cases)
 	if err != nil {

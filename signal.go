@@ -15,6 +15,11 @@ import (
 // The signals of a call arrive exactly once and in the order in which they were committed, and are kept until the handler
 // waits for them. Those that it has not received when the call ends are discarded. A payload has at most 64 KiB, and a
 // call at most 10,000 signals.
+//
+// A signal follows its call to whichever instance runs it, even a draining one. If a call in doubt is resolved as pending, its new
+// run gets all earlier signals. A re-drive that continues from the saved steps keeps the signals that had reached the failed run;
+// send any other again, to the new call. Once the caller has lost commits or was retired, no further signal can arrive, and a wait
+// for nothing but signals returns a permanent [ErrInDoubt].
 type Signal[T any] struct {
 	name  string
 	codec Codec

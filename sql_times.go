@@ -19,6 +19,12 @@ type TimeColumns = database.TimeColumns
 //
 // It changes nothing and returns an error if another column has such text and columns does not list it, or if a constraint fails.
 // While the previous release may still run the instance, it returns [ErrUnsupportedVersion].
+//
+// A database of at most 16 MiB without such text needs no conversion. In any other, until it is converted, a statement returns
+// [ErrStatementDenied] if it compares a time argument, other than as the bound of a range, with the same time without the suffix,
+// or writes it over that value in a unique key. To detect that, the statement first runs as a trial that is rolled back, 2 to 4
+// times for each time argument of whole milliseconds. A trial can trigger a ROLLBACK conflict clause, and such a write is refused
+// while the rows of another write are open.
 func (k *Kernel) ConvertTimes(ctx context.Context, columns TimeColumns) error {
 	return k.engine.Migrate(ctx, func(ctx context.Context, tx *engine.Tx) error { return tx.ConvertTimes(ctx, columns) })
 }

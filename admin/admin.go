@@ -11,6 +11,10 @@
 // The API, which is also the source of the page's data, needs an operator certificate or
 // Options.Token. An instance's certificate is not an operator's. Queries read short snapshots on
 // their own connections, so they never stall the writer.
+//
+// Each request's certificate is verified against the node's CA file, on a server of the service's own too. Under
+// NodeConfig.Insecure, only Options.Token and Options.AllowAnonymous admit anyone. A change that another site's page requests is
+// always refused.
 package admin
 
 import (

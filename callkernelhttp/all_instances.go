@@ -43,6 +43,9 @@ func (r *methodOnAllRoute) addTo(h *handler) error {
 }
 
 // ExposeMethodOnAll lets clients call method on every instance of its service, as [callkernel.Method.SubmitAll] does.
+//
+// The response has "calls", each with its "instance", and a "state": "running" with status 202, "done", or "failed" if any call is
+// not done. Repeat the request with the same key to poll. After 4 MiB of responses, the others need GET /calls/ID.
 func ExposeMethodOnAll[Req, Resp any](method *callkernel.Method[Req, Resp]) Route {
 	submit := func(ctx context.Context, node *callkernel.Node, key string, body *requestBody, options callOptions) ([]callkernel.InstanceCall, error) {
 		request, err := decodeBody[Req](ctx, body)
@@ -130,6 +133,10 @@ type instanceResponse struct {
 
 // ExposeQueryOnAll lets clients run query on every instance of its service. nextPage is that of [callkernel.Query.RunOnAll], and may be nil.
 // The requests that it returns pass through the client, as JSON in a cursor.
+//
+// The response has "responses", each with "instance" and "response", and "next_cursor". Until that is null, send the same body with
+// the parameter "cursor". If an instance fails, the whole response is an error that names it in "instance"; repeat the request with
+// the same cursor.
 func ExposeQueryOnAll[Req, Resp any](query *callkernel.Query[Req, Resp], nextPage func(request Req, response Resp) (next Req, hasMore bool)) Route {
 	run := func(ctx context.Context, node *callkernel.Node, body *requestBody, start *cursor, timeout time.Duration) (page queryPage, err error) {
 		pager := &paging.Pager[Req, Resp]{Scheduler: system.NewScheduler(), NextPage: nextPage}

@@ -23,6 +23,16 @@ type callbackAnswer struct {
 // which is the only credential. Fields that T lacks are ignored, since the sender decides the format.
 //
 //	mux.Handle("/callbacks/transfer/", callkernelhttp.NewCallbackHandler(node, TransferSettled))
+//
+// It responds with one of these:
+//
+//	200       {"outcome":"completed"} or {"outcome":"repeated"}
+//	400, 413  the body is empty, null, not JSON of T or above 64 KiB; the callback stays open
+//	404       unknown_callback
+//	409       in_doubt
+//	410       callback_closed
+//	422       idempotency_conflict: the callback has another payload
+//	503       no leader was found in time; repeat the request
 func NewCallbackHandler[T any](node *callkernel.Node, callback *callkernel.Callback[T]) http.Handler {
 	bodies := newBodyLimiter(base.MaxSignalBytes)
 	serve := func(writer http.ResponseWriter, request *http.Request) error {

@@ -1,5 +1,33 @@
 // Package callkernelhttp lets curl or a program in any language submit, watch, signal and cancel calls, and run queries,
 // with JSON over HTTP. Any node of a service can serve any request. docs/http.md describes the endpoints.
+//
+// # Calls
+//
+// A call has the fields id, method, state, revision, attempt, progress, cancel_requested, redriven_as, response and error. A done
+// call has response_error instead of response if JSON cannot represent that, or if it was purged. After a failover, a submission or
+// a cancel can get status 202 with "unconfirmed": true and no state. If the call exists and only reading it has failed, the error
+// of status 503 has its id.
+//
+// A cancel also applies to the call's re-drives and prevents a later one; its response then describes the latest re-drive. A watch
+// needs a ResponseWriter with Flush or Unwrap, or its lines can arrive together at the end.
+//
+// # Requests
+//
+// A body is refused if it has an unknown field that the type does not declare as renamed or removed, a repeated member, the wrong
+// number of elements for an array, null for a field that cannot be nil, or a number that its field would round.
+//
+// An idempotency key lasts for NodeConfig.IdempotencyKeyRetention. It is stored with the prefix "http:", and so never matches one
+// of the service's own code. Two bodies are the same if they decode to the same value. Each call has its client's name as the label
+// callkernel.client.
+//
+// # Limits
+//
+// A body has at most NodeConfig.MaxPayloadBytes, also with its omitted fields filled in. Decoded, it may take 4 times that, and at
+// least 16 MiB. A larger one gets 413.
+//
+// Bodies above 64 KiB share a budget of 8 times the first limit, and values above 256 KiB one of 4 times the second. A request
+// waits for those for up to 15 seconds, and then gets 429. While one waits, so does an upload that is too slow to finish within a
+// minute.
 package callkernelhttp
 
 import (

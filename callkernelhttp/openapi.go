@@ -25,6 +25,10 @@ type object = map[string]any
 
 // MarshalOpenAPI returns the OpenAPI 3.1 document that the result of [NewHandler] serves at /openapi.json. It needs no node, so a build can
 // generate clients from it. Of options, it uses only Schemas, and whether clients send tokens.
+//
+// A field is required unless it is a pointer or has omitempty or omitzero, and its tag "jsonschema" is its description. A slice or
+// a map can be null, and a []byte is a string in base64. JavaScript rounds an int64 above 2^53, so give such a field the tag option
+// "string".
 func MarshalOpenAPI(options Options, routes ...Route) ([]byte, error) {
 	h, err := newRouteTable(routes)
 	if err != nil {

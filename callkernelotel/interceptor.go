@@ -3,6 +3,13 @@
 // The trace context of [callkernel.Method.Call] is stored in the call's metadata, in the same
 // transaction. Each execution of a handler or hook is a span below it, also after a restart of
 // either side, and the calls that it makes continue the trace. So does the handler of a query.
+//
+// An attempt is a consumer span with the name of its method, a query a server span, and a hook an internal span such as
+// "payments.charge OnResult". Call has no span, because its transaction can still roll back.
+//
+// Spans have the attributes callkernel.call_id, .method, .function, .caller and .attempt, and error.type with the code of an error.
+// An attempt that ends for a shutdown or a long wait is no error, and has callkernel.interrupted. Baggage that would take a call's
+// metadata past 8 KiB is dropped with a warning.
 package callkernelotel
 
 import (

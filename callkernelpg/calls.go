@@ -50,6 +50,10 @@ type Tx interface {
 //
 // The kernel gets the call shortly after the commit. A delay or a timeout counts from then, and a call that the kernel refuses, such as one
 // that lacks a routing key, fails with that error. It takes at most 7 labels, and no [callkernel.WithIdempotencyKey].
+//
+// [callkernel.WithOrderingKey] holds across the service, between transactions that do not overlap. NodeConfig.MaxBacklogCalls
+// refuses no such call. Without Relay, the result waits as a failing hook. A call that the kernel has in doubt stays pending until
+// it is resolved.
 func Call[Req, Resp any](
 	ctx context.Context, store *Store, tx Tx, method *callkernel.Method[Req, Resp], request Req, options ...callkernel.CallOption,
 ) (ID, error) {

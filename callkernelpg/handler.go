@@ -22,6 +22,9 @@ const defaultConcurrencyLimit = 64
 //
 // The run passes [callkernel.Run.DisableCancel] before its first transaction. It does not start while PostgreSQL is known to be unreachable.
 // options are those of [callkernel.Method.Handle], but the default of [callkernel.WithConcurrencyLimit] is 64.
+//
+// "callkernel terminate" ends a run between failed attempts, but is refused while the transaction may have committed. If the
+// database is gone for good, first deploy a release without [Store.Attach].
 func HandleTx[Req, Resp any](
 	a *Attachment, method *callkernel.Method[Req, Resp], handler func(ctx context.Context, tx *sql.Tx, request Req) (Resp, error),
 	options ...callkernel.HandlerOption,

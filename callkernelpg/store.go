@@ -54,6 +54,9 @@ type Options struct {
 }
 
 // Store is one service's access to the package's tables. Its methods are safe for concurrent use, and it needs no cleanup.
+//
+// The table callkernel_slots keeps one row, with its latest response, for each run at the peak of concurrency. No callkernel
+// command removes requests or responses from PostgreSQL.
 type Store struct {
 	db           *sql.DB
 	service      string

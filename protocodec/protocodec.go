@@ -14,6 +14,10 @@ import (
 
 // Codec is a callkernel.SchemaCodec for request and response types that are pointers to generated
 // messages. A nil message is decoded as an empty one.
+//
+// Its schema takes 6 to 12 bytes per field, which count toward MaxPayloadBytes. It does not check the numbers of enum values,
+// extensions or the content of an Any. A payload that has passed through database format 4 or wire version 3 has no schema, and one
+// that release 0579392 stored does not show a change between types of one wire type.
 type Codec struct{}
 
 // Marshal encodes a message. Map entries are sorted, so that equal requests have equal bytes.

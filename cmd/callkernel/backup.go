@@ -29,7 +29,16 @@ func newBackupCommand(c *cli) *cobra.Command {
 has a file INCOMPLETE until every instance is saved; repeat the command to continue such a backup.
 With --database, copy that file of a running node or a stopped single copy to the new file DESTINATION.
 A copy is marked as one, so however it is restored, it runs nothing until "callkernel recover" or, if the
-instance had been shut down, until every peer has confirmed that it lost no commit.`,
+instance had been shut down, until every peer has confirmed that it lost no commit.
+
+A repeated backup keeps the files of the last hour, and any other DIRECTORY with a .db file is refused. An instance's
+WAL grows until its copy is transferred.
+
+FILE is DataDirectory/NODE.db.replicas/INSTANCE.db, or DataDirectory/NODE.db for the instance with the node's name.
+For a crashed single copy, the command first applies the log to FILE, so run it as the service's user. A follower's
+file can be a second behind, and the follower may be unable to take over while it is read. A replica that is stopped,
+paused, catching up or without a leader needs --allow-stale. One with a partial commit or an outdated page is always
+refused.`,
 		Example: "  callkernel backup -s payments /backups/payments-2027-01-10\n  callkernel backup --database payments-1.db /backups/payments-1.db",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

@@ -31,7 +31,15 @@ A complete drain removes the instance from the lock file of its service. That is
 An instance that owns shards or the schedules cannot be removed, except with its whole service.
 
 The removal of an instance deletes its failed calls, so the drain is not complete while one can be re-driven.
-It also deletes its idempotency keys, so the drain is refused while a repeated request can still need one.`,
+It also deletes its idempotency keys, so the drain is refused while a repeated request can still need one.
+
+To remove an instance of a service that does not set "instances":
+ 1. If fewer nodes than copies will remain, lower "replicas". Finish any upgrade, without KeepOldFormats.
+ 2. Stop the traffic that makes the instance create calls.
+ 3. Repeat this command until it exits with 0. It also waits for open parents whose compensations may call the
+    instance.
+ 4. Delete the entry from the directory, distribute that with the lock, and stop the node. Its database keeps your
+    rows.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.drainInstances),

@@ -28,7 +28,15 @@ func newForceCommand(c *cli) *cobra.Command {
 		Short: "Continue an instance whose majority is lost for good from its best remaining replica",
 		Long: `Continue an instance whose majority is lost for good from its best remaining replica. Commits that only the
 lost replicas had are lost, so first start every node that can still start. The instance runs again by itself if
-every peer confirms that it lacks no commit. Otherwise it is fenced until "callkernel recover".`,
+every peer confirms that it lacks no commit. Otherwise it is fenced until "callkernel recover".
+
+The replica continues as a group of one, and the running nodes replace their copies with it. The command waits up to 5
+s while a majority has data, and is refused once the instance has a leader. Two forced replicas of one instance stop
+it when they meet.
+
+In a service that uses Open, the process of a fenced or quarantined instance exits, so force the instance of the
+remaining node last. Then run "callkernel recover --database" for each fenced instance and start it. Add --force if
+the other processes have exited.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.forceInstance),

@@ -55,7 +55,15 @@ The command is safe to repeat. For a service that exists, it reports the id, add
 It never creates a service of which it has a lock, or which a running node of any service knows by another id.
 
 After the loss of all disks and backups, --replace OLD_ID creates empty instances under a new id. Each is fenced until
-"callkernel recover". If an init without the lock has already created the service anew, it keeps that id and fences its instances.`,
+"callkernel recover". If an init without the lock has already created the service anew, it keeps that id and fences its instances.
+
+To add an instance to a service that does not set "instances", list it without shards, reload the directory, start its
+node, run init and distribute the lock. It gets the calls that have no routing key. That is refused during a pause.
+
+If the nodes have backups and there is no lock, init creates the service from those, and fences each instance without
+one. It refuses a shard move that release b445def9 has not finished. Finish it with that release, or copy the rows and
+run "callkernel recover --force". If an upgraded single copy has taken the id of a wrong lock, restart it with the
+right one, and without the files "membership" and "locks" in its directory NODE.db.replicas.`,
 		Example: `  callkernel init --all --directory directory.yaml --ca certs/ca.crt --cert certs/operators/alice.crt
   callkernel init trucks --print > trucks.lock`,
 		ValidArgsFunction: c.completeServiceName,

@@ -31,7 +31,11 @@ func newPauseCommand(c *cli) *cobra.Command {
 		Short: "Start no attempt of a method, or of any method of a service, until it is resumed",
 		Long: `Start no attempt of a method, or of any method of a service, until it is resumed. Each instance stores the pause,
 so it outlasts restarts and failovers. Calls wait, and can be cancelled or reach their deadline. A running attempt
-continues until it returns, fails or waits. Hooks, timers and queries are not paused. The command can be repeated.`,
+continues until it returns, fails or waits. Hooks, timers and queries are not paused. The command can be repeated.
+
+--wait exits with 6 if an attempt still runs. It does not cover a frozen or partitioned former leader, whose attempts
+commit nothing but can reach an outside system. "callkernel retire" copies the pauses to a successor, and a restored
+instance has those of its backup. "callkernel status" exits with 6 while an instance lacks a pause that another has.`,
 		Example:           "  callkernel pause payments.charge --reason 'the provider is down'\n  callkernel pause payments --wait 1m",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: c.completeServiceName,

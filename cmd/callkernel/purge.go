@@ -27,7 +27,15 @@ func newPurgeCommand(c *cli) *cobra.Command {
 		Short: "Erase the payloads of finished calls and of their children",
 		Long: `Erase the payloads of finished calls and of their children, at callers and callees: requests, responses, metadata, labels, keys,
 error messages, steps and signals. Ids, states and error codes stay, and a repeated idempotency key still finds its call.
-A purged call cannot be re-driven. --service and --instance narrow only the search for the first calls. The command can be repeated.`,
+A purged call cannot be re-driven. --service and --instance narrow only the search for the first calls. The command can be repeated.
+
+It needs database format 8, reads all records once per level of children, and exits with 6 while a call or its hook is
+open. Unless they have the label too, it does not find a failed child whose done parent has expired, or a run that has
+outlived its call's Retention. Nor does it find a call whose Retention ended before format 8, or the payload of a
+signal with a key from that time. The name of an HTTP client stays.
+
+SecureDelete needs 3 minutes after a stopped node has caught up, and a backup in progress delays it. In a database
+with auto_vacuum, or of over 64 GiB, a page can keep a row that has moved.`,
 		Example: "  callkernel purge --label customer=c-17 --dry-run\n" +
 			"  callkernel calls list --state all --routing-key c-17 --ids | callkernel purge - --yes",
 		Args: func(_ *cobra.Command, args []string) error {

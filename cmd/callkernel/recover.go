@@ -32,7 +32,16 @@ OpenNode, and an operator's certificate. An instance without a leader needs "cal
 that already runs after a recovery is stopped while the command reads its peers again.
 
 With --database, the command connects to the peers as the stopped instance, so run it on the instance's machine,
-with the instance's own certificate.`,
+with the instance's own certificate.
+
+To restore an instance that has its node's name, stop the node and keep its directory FILE.replicas. Delete FILE-wal
+and FILE-shm, copy the backup to FILE, run this command with --database FILE, and start the node. Without a backup, an
+empty FILE on an empty disk gives a database without rows. After the loss of several instances, recover and start each
+in turn, and then recover the earlier ones again.
+
+--force is also needed if no peer answers, if the replica has no majority, if another process runs the instance at its
+address, or if a later recovery or retirement has replaced this database. The file keeps its format, so the command
+may be of a later release than the service.`,
 		Example: `  callkernel recover payments.7
   callkernel recover --database payments-1.db --directory directory.yaml --ca ca.crt --cert payments-1.crt`,
 		Args:              cobra.MaximumNArgs(1),

@@ -32,7 +32,12 @@ func newRepairCommand(c *cli) *cobra.Command {
 		Long: `Run the SQL file SCRIPT, or standard input for "-", in one transaction of each selected instance. The script reads
 that instance's copy, DIRECTORY/INSTANCE.db, as the schema "restored". Calls wait while it runs.
 --yes first makes a dry run on every instance, and changes nothing if that fails. Each instance applies a
-script once, so an interrupted repair can be repeated.`,
+script once, so an interrupted repair can be repeated.
+
+A script has at most 1 MiB, and follows the rules of Kernel.Migrate: foreign keys are checked at the end and do not
+cascade. Triggers fire, and their rows are counted. An edited script counts as a new one. Each run uploads the copy,
+so the node needs that much free space; to shrink it, drop your other tables from it and run VACUUM. A merged file, a
+damaged copy, and one of another instance or deployment are refused.`,
 		Example: `  echo 'INSERT OR IGNORE INTO bookings SELECT * FROM restored.bookings' > repair.sql
   callkernel repair -s booking --from restored repair.sql --dry-run`,
 		Args: cobra.ExactArgs(1),

@@ -29,7 +29,12 @@ func newResolveCommand(c *cli) *cobra.Command {
 		Long: `Give calls that are in doubt the outcome that you have established. Their hooks then run as usual.
 "failed" and "cancelled" tell the application that a call had no effect. "pending" says that it had none
 and is still needed: the call is sent, or the timer set, again. This cannot be undone.
-A state that risks a second effect is refused, with the reason, unless you pass --force.`,
+A state that risks a second effect is refused, with the reason, unless you pass --force.
+
+A response must fit the method's type if the caller has a hook for it. A call that is sent again without --force,
+although its callee lost commits, gets the metadata key "callkernel-resubmitted". Each child, call and timer that its
+run makes with the handler's context then starts in doubt. Signal.Submit returns ErrInDoubt to that run if the lost
+one sent the signal under another key, so derive the key from Run.IdempotencyKey.`,
 		Example: `  callkernel resolve 9f3c0a1b5d7e2f48-1207 --state done --response '{"receipt":"ch_81"}'
   callkernel resolve 9f3c0a1b5d7e2f48-1207 --state failed --reason 'the provider has no such charge'
   callkernel calls list --state in_doubt --method 'timer:*' --ids --limit 100000 | callkernel resolve --state pending -`,

@@ -28,7 +28,11 @@ func newRetireCommand(c *cli) *cobra.Command {
 and that database is never accepted again. This cannot be undone.
 
 If the nodes of its service run, the instance gets an empty database under the same name, with the same shards.
-Otherwise start them and repeat the command. It also raises the instance's generation in the lock file.`,
+Otherwise start them and repeat the command. It also raises the instance's generation in the lock file.
+
+It needs --directory and an answer from every node of the service. It is refused while the instance runs, a node has a
+replica of it, or a peer is connected to it. Start a single copy with an empty disk first; a damaged file is kept as
+FILE.unused. The successor gets the calls that were still in a backlog.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.retireInstance),

@@ -44,7 +44,11 @@ func newTerminateCommand(c *cli) *cobra.Command {
 		Short: "Fail runs that a cancel cannot stop, such as those past DisableCancel",
 		Long: `Fail runs that a cancel cannot stop, such as those past DisableCancel. Each call fails with the code "terminated", and its
 handler commits no effect. OnAbort and OnResult run, open children are cancelled, and done ones are compensated.
-The command waits for that for half of --timeout, and prints what stands. It can be repeated.`,
+The command waits for that for half of --timeout, and prints what stands. It can be repeated.
+
+The callee decides, so only it must be reachable. If the handler has committed first, the outcome is
+"already_finished". A running step can still finish, and a child that is past DisableCancel needs its own termination.
+A call without a run is refused, since "callkernel cancel" stops it.`,
 		Example: "  callkernel terminate 9f3c0a1b5d7e2f48-1207 --dry-run\n" +
 			"  callkernel calls list --problem suspended --method payments.charge --ids | callkernel terminate - --yes --reason 'closed account'",
 		Args: func(command *cobra.Command, args []string) error {

@@ -1,5 +1,25 @@
 # The freight platform on Kubernetes. Each service has a fixed number of instances, which its pods divide among themselves, so
-# scaling needs no change of the directory. docs/tutorial.md has the steps, and docs/kubernetes.md explains the settings.
+# scaling needs no change of the directory. docs/kubernetes.md explains the settings and these steps. They need three hosts, jq,
+# and an image "freight:1" that has the callkernel command and whose entry point is this example.
+#
+#   callkernel certs init && callkernel certs service booking trucks payments docks && callkernel certs operator cluster
+#   kubectl create namespace freight
+#   create_secret() { kubectl -n freight create secret generic $1 --from-file=certs/ca.crt --from-file=tls.crt=certs/$2.crt --from-file=tls.key=certs/$2.key; }
+#   for service in booking trucks payments docks; do create_secret $service-certs services/$service; done
+#   create_secret operator-certs operators/cluster
+#   kubectl -n freight apply -f examples/freight/kubernetes.yaml
+#   kubectl -n freight wait --for=condition=Available deployment/callkernel-operator --timeout=5m
+#
+#   operator() { kubectl -n freight exec deployment/callkernel-operator -- callkernel "$@"; }
+#   operator init --all --wait 5m --print --json | jq '{data: map({key: "directory.yaml.\(.service).lock", value: .lock}) | from_entries}' >locks.json
+#   kubectl -n freight patch configmap freight-directory --patch-file locks.json
+#   until operator status; do sleep 10; done
+#
+# To restart a service, and then to scale it:
+#
+#   kubectl -n freight rollout restart statefulset/trucks
+#   examples/kubernetes/rollout.sh -n freight trucks
+#   examples/kubernetes/rollout.sh -n freight -r 6 trucks
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: freight-directory}

@@ -12,6 +12,20 @@ import (
 //
 // Locks with the same ID form a lattice. Instances are only added or moved to Removed, generations only rise, and nothing else
 // changes. So Merge is commutative, and an outdated lock changes nothing.
+//
+// Its file has this form:
+//
+//	version: 1
+//	service: payments
+//	instances:                     # or "instance_count", with "keyed"
+//	  - name: payments-1
+//	    shards: 0-1023
+//	  - name: payments-3
+//	schedule_owner: payments-1
+//	removed: [payments-2]          # drained names
+//	generations: {payments-1: 2}   # a lower bound for each retired or recovered instance
+//	replaces: [8c1f0e6a52d7b943]   # the ids of "init --replace"
+//	id: 3f2a9c04d1e87b65           # last, so that a truncated file is invalid
 type Lock struct {
 	Service string `json:"service" yaml:"service"`
 	// InstanceCount and IsKeyed are the settings "instances" and "keyed" of the directory.

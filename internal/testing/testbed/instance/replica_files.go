@@ -11,7 +11,7 @@ import (
 const nodeDirectorySuffix = ".node"
 
 // ListReplicaFiles returns, by instance, the path of each database with content on the disk of node. It reads the
-// layout that docs/nodes.md describes, and does not ask the node.
+// layout that docs/storage.md describes, and does not ask the node.
 func (m *Manifest) ListReplicaFiles(node scenario.Node) map[string]string {
 	ownPath := m.Layout.DatabaseFile(node.Name)
 	if m.GetService(node.Service).HasMovableInstances() {
