@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/loopdisk"
+	"github.com/gulmarfreight/callkernel/internal/testing/subprocess"
 )
 
 const (
@@ -134,7 +136,7 @@ func (c *cluster) deploy(ctx context.Context) error {
 				go forwarder.acceptConnections()
 			}
 		}
-		if err := c.addNode(self).disk.format(ctx); err != nil {
+		if err := c.addNode(self).disk.Format(ctx); err != nil {
 			return err
 		}
 	}
@@ -170,7 +172,7 @@ func (c *cluster) issueCertificates(ctx context.Context) error {
 		{c.getPath("callkernel"), "certs", "service", "--certs-dir", c.directory, serviceName},
 		{c.getPath("callkernel"), "certs", "operator", "--certs-dir", c.directory, "auditor"},
 	} {
-		if _, err := runCommand(ctx, command[0], command[1:]...); err != nil {
+		if _, err := subprocess.Run(ctx, command[0], command[1:]...); err != nil {
 			return err
 		}
 	}
@@ -193,7 +195,7 @@ func (c *cluster) addNode(self callkernel.Instance) *node {
 			DatabasePath: filepath.Join(prefix, self.Name+".db"), DirectoryPath: prefix + ".json",
 			TLS: callkernel.TLSConfig{CAFile: c.getPath("ca.crt"), CertFile: certificatePrefix + ".crt", KeyFile: certificatePrefix + ".key"},
 		},
-		disk: disk{imagePath: prefix + ".img", mountPath: prefix}, logPath: prefix + ".log", history: c.history, executables: &c.executables,
+		disk: loopdisk.Disk{ImagePath: prefix + ".img", MountPath: prefix}, logPath: prefix + ".log", history: c.history, executables: &c.executables,
 	}
 	c.nodes = append(c.nodes, n)
 	return n
@@ -259,6 +261,6 @@ func (c *cluster) close() error {
 	}
 	return applyToNodes(c.nodes, func(n *node) error {
 		n.stop(syscall.SIGKILL)
-		return errors.Join(n.deleteRestartProof(), n.disk.unmount())
+		return errors.Join(n.disk.DeleteRestartProof(), n.disk.Unmount())
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/subprocess"
 )
 
 const (
@@ -39,7 +41,7 @@ func (c *cluster) buildWithSteppingClock(ctx context.Context) error {
 		clockRead = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
 		clockStep = "\tsec += int64(uint64(startNano+mono>>31)*0x9e3779b97f4a7c15>>32)%21 - 10\n"
 	)
-	output, err := runCommand(ctx, "go", "list", "-f", "{{.Dir}}", "time")
+	output, err := subprocess.Run(ctx, "go", "list", "-f", "{{.Dir}}", "time")
 	sourcePath := filepath.Join(strings.TrimSpace(string(output)), "time.go")
 	source, readErr := os.ReadFile(sourcePath)
 	if !strings.Contains(string(source), clockRead) {
@@ -50,26 +52,29 @@ func (c *cluster) buildWithSteppingClock(ctx context.Context) error {
 	if err := errors.Join(err, writeJSON(overlayPath, map[string]any{"Replace": map[string]string{sourcePath: copyPath}})); err != nil {
 		return err
 	}
-	_, err = runCommand(ctx, "go", "build", "-overlay", overlayPath, "-o", c.executables.current, modulePath+"/"+packagePath)
+	_, err = subprocess.Run(ctx, "go", "build", "-overlay", overlayPath, "-o", c.executables.current, modulePath+"/"+packagePath)
 	return err
 }
 
 // buildOldRelease compiles the current source of this package against the library at c.oldRevision.
 // current_release.go has the names that b445def9 lacks.
 func (c *cluster) buildOldRelease(ctx context.Context) error {
-	output, err := runCommand(ctx, "git", "rev-parse", "--show-toplevel")
+	output, err := subprocess.Run(ctx, "git", "rev-parse", "--show-toplevel")
 	if err != nil {
 		return err
 	}
 	root, oldRoot, archivePath := strings.TrimSpace(string(output)), c.getPath("old"), c.getPath("old.tar")
-	if _, err := runCommand(ctx, "git", "-C", root, "archive", "--prefix=old/", "--output", archivePath, c.oldRevision); err != nil {
+	if _, err := subprocess.Run(ctx, "git", "-C", root, "archive", "--prefix=old/", "--output", archivePath, c.oldRevision); err != nil {
 		return err
 	}
-	_, err = runCommand(ctx, "tar", "-xf", archivePath, "-C", c.directory)
-	target := filepath.Join(oldRoot, packagePath)
-	if err := errors.Join(err, os.RemoveAll(target), os.CopyFS(target, os.DirFS(filepath.Join(root, packagePath)))); err != nil {
+	_, err = subprocess.Run(ctx, "tar", "-xf", archivePath, "-C", c.directory)
+	for _, path := range []string{packagePath, "internal/testing/loopdisk", "internal/testing/subprocess"} {
+		target := filepath.Join(oldRoot, path)
+		err = errors.Join(err, os.RemoveAll(target), os.CopyFS(target, os.DirFS(filepath.Join(root, path))))
+	}
+	if err != nil {
 		return err
 	}
-	_, err = runCommand(ctx, "go", "build", "-C", oldRoot, "-trimpath", "-tags", "oldrelease", "-o", c.executables.old, modulePath+"/"+packagePath)
+	_, err = subprocess.Run(ctx, "go", "build", "-C", oldRoot, "-trimpath", "-tags", "oldrelease", "-o", c.executables.old, modulePath+"/"+packagePath)
 	return err
 }

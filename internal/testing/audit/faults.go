@@ -139,8 +139,8 @@ func pauseProcess(ctx context.Context, n *node, duration time.Duration) error {
 
 func cutPower(ctx context.Context, n *node, _ time.Duration) error {
 	n.stop(syscall.SIGKILL)
-	isDropped, err := n.disk.dropCache(ctx)
-	if err := errors.Join(err, n.deleteRestartProof()); err != nil {
+	isDropped, err := n.disk.DropCache(ctx)
+	if err := errors.Join(err, n.disk.DeleteRestartProof()); err != nil {
 		return err
 	}
 	if isDropped {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/testing/loopdisk"
 )
 
 const (
@@ -26,7 +28,7 @@ func (c *cluster) cloneNode(ctx context.Context, n *node, duration time.Duration
 		return err
 	}
 	clone, prefix := *n, c.getPath("clone")
-	clone.command, clone.disk, clone.logPath = nil, disk{imagePath: prefix + ".img", mountPath: prefix}, prefix+".log"
+	clone.command, clone.disk, clone.logPath = nil, loopdisk.Disk{ImagePath: prefix + ".img", MountPath: prefix}, prefix+".log"
 	clone.ListenAddress, clone.IsClone, clone.RunDirectory = listener.Addr().String(), true, prefix
 	clone.DatabasePath = filepath.Join(prefix, filepath.Base(n.DatabasePath))
 	n.Process++ // The clone takes this number.
@@ -34,10 +36,10 @@ func (c *cluster) cloneNode(ctx context.Context, n *node, duration time.Duration
 		clone.stop(syscall.SIGKILL)
 		n.record(replicaLost, "")
 		c.redirectProxies(n.Name, n.ListenAddress)
-		err = errors.Join(err, n.command.Process.Signal(syscall.SIGCONT), clone.deleteRestartProof(), clone.disk.unmount(), c.waitForCopies(ctx))
+		err = errors.Join(err, n.command.Process.Signal(syscall.SIGCONT), clone.disk.DeleteRestartProof(), clone.disk.Unmount(), c.waitForCopies(ctx))
 	}()
-	err = errors.Join(n.command.Process.Signal(syscall.SIGSTOP), n.disk.copyImage(ctx, clone.disk.imagePath), os.MkdirAll(prefix, 0o700))
-	if err := errors.Join(err, clone.disk.mount()); err != nil {
+	err = errors.Join(n.command.Process.Signal(syscall.SIGSTOP), n.disk.CopyImage(ctx, clone.disk.ImagePath), os.MkdirAll(prefix, 0o700))
+	if err := errors.Join(err, clone.disk.Mount()); err != nil {
 		return err
 	}
 	c.redirectProxies(n.Name, clone.ListenAddress)
@@ -93,7 +95,7 @@ func (c *cluster) detachDisks(ctx context.Context, targets []*node, duration tim
 	}
 	err := applyToNodes(targets, func(n *node) error {
 		n.stop(syscall.SIGKILL)
-		return errors.Join(n.disk.unmount(), os.Rename(n.disk.imagePath, n.disk.imagePath+".detached"), n.disk.format(ctx))
+		return errors.Join(n.disk.Unmount(), os.Rename(n.disk.ImagePath, n.disk.ImagePath+".detached"), n.disk.Format(ctx))
 	})
 	if err := errors.Join(err, startNodes(targets)); err != nil {
 		return err
@@ -102,7 +104,7 @@ func (c *cluster) detachDisks(ctx context.Context, targets []*node, duration tim
 	err = applyToNodes(targets, func(n *node) error {
 		n.stop(syscall.SIGKILL)
 		n.record(replicaLost, "")
-		return n.disk.replaceImage(n.disk.imagePath + ".detached")
+		return n.disk.ReplaceImage(n.disk.ImagePath + ".detached")
 	})
 	if err := errors.Join(err, startNodes(targets)); err != nil {
 		return err

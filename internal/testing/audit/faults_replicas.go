@@ -151,23 +151,23 @@ func (c *cluster) destroyDisk(ctx context.Context, n *node, downtime time.Durati
 
 // rollBackDisk returns the volume to a snapshot, in which the files keep their identity. Half of the hosts keep their restart proof.
 func (c *cluster) rollBackDisk(ctx context.Context, n *node, snapshotAge time.Duration) error {
-	process, snapshotPath := n.command.Process, n.disk.imagePath+".snapshot"
-	if err := errors.Join(process.Signal(syscall.SIGSTOP), n.disk.copyImage(ctx, snapshotPath), process.Signal(syscall.SIGCONT)); err != nil {
+	process, snapshotPath := n.command.Process, n.disk.ImagePath+".snapshot"
+	if err := errors.Join(process.Signal(syscall.SIGSTOP), n.disk.CopyImage(ctx, snapshotPath), process.Signal(syscall.SIGCONT)); err != nil {
 		return err
 	}
 	err := c.waitForCopies(ctx)
 	sleep(ctx, snapshotAge)
 	n.stop(syscall.SIGKILL)
 	if snapshotAge%2 == 0 {
-		err = errors.Join(err, n.deleteRestartProof())
+		err = errors.Join(err, n.disk.DeleteRestartProof())
 	}
-	return errors.Join(err, n.disk.replaceImage(snapshotPath))
+	return errors.Join(err, n.disk.ReplaceImage(snapshotPath))
 }
 
 // damageFiles inverts some bytes of about half of the node's files.
 func damageFiles(random *rand.Rand, n *node) error {
 	n.stop(syscall.SIGKILL)
-	return filepath.WalkDir(n.disk.mountPath, func(path string, entry fs.DirEntry, err error) error {
+	return filepath.WalkDir(n.disk.MountPath, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() || random.IntN(2) == 0 {
 			return err
 		}

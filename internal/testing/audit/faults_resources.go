@@ -42,7 +42,7 @@ func (c *cluster) fillDisks(ctx context.Context, targets []*node, duration time.
 
 // fillDisk takes every block that the node frees, and overloads it so that its files have to grow.
 func (c *cluster) fillDisk(ctx context.Context, n *node, duration time.Duration) error {
-	file, err := os.Create(filepath.Join(n.disk.mountPath, "filler"))
+	file, err := os.Create(filepath.Join(n.disk.MountPath, "filler"))
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"database/sql"
 	"encoding/json"
@@ -9,25 +8,25 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	_ "modernc.org/sqlite" // The stock driver, which reads the databases without the kernel.
+
+	"github.com/gulmarfreight/callkernel/internal/testing/loopdisk"
 )
 
 const (
 	exitTimeout = time.Minute
 	// exitCodeReplicasNeeded is that of an instance whose Shutdown has returned ErrReplicasNeeded.
 	exitCodeReplicasNeeded = 4
-	restartProofPattern    = "/dev/shm/callkernel-restart-proof-*"
 )
 
 // node is the supervisor's handle on one instance.
 type node struct {
 	manifest
-	disk        disk
+	disk        loopdisk.Disk
 	logPath     string
 	executables *executables
 	history     *collector
@@ -94,20 +93,9 @@ func (n *node) record(kind eventKind, value string) {
 	n.history.record(event{Kind: kind, Instance: n.Name, Value: value})
 }
 
-// deleteRestartProof does to tmpfs what a reboot does. A proof contains the path of its log.
-func (n *node) deleteRestartProof() error {
-	paths, err := filepath.Glob(restartProofPattern)
-	for _, path := range paths {
-		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(n.disk.mountPath+"/")) {
-			err = errors.Join(err, os.RemoveAll(path)) // Another node's start may have deleted it as stale.
-		}
-	}
-	return err
-}
-
 // replaceHost gives the stopped node an empty disk and an empty memory.
 func (n *node) replaceHost(ctx context.Context) error {
-	return errors.Join(n.deleteRestartProof(), n.disk.erase(ctx))
+	return errors.Join(n.disk.DeleteRestartProof(), n.disk.Erase(ctx))
 }
 
 func startNodes(nodes []*node) error {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/subprocess"
 )
 
 const (
@@ -38,7 +39,7 @@ func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Dur
 	if err := c.discardDatabase(ctx, n, len(kept)); err != nil {
 		return err
 	}
-	if _, err := runCommand(ctx, "cp", backupPath, n.DatabasePath); err != nil {
+	if _, err := subprocess.Run(ctx, "cp", backupPath, n.DatabasePath); err != nil {
 		return err
 	}
 	return c.recoverInstance(ctx, n, kept)
@@ -46,7 +47,7 @@ func (c *cluster) restoreBackup(ctx context.Context, n *node, backupAge time.Dur
 
 // takeBackup returns the rows of the backup that it writes to path.
 func (c *cluster) takeBackup(ctx context.Context, n *node, path string) ([]event, error) {
-	if _, err := runCommand(ctx, c.getPath("callkernel"), "backup", "--database", n.DatabasePath, path); err != nil {
+	if _, err := subprocess.Run(ctx, c.getPath("callkernel"), "backup", "--database", n.DatabasePath, path); err != nil {
 		return nil, err
 	}
 	return readDatabase(ctx, path, "true")
@@ -93,7 +94,7 @@ func (c *cluster) recoverInstance(ctx context.Context, n *node, keptRows []event
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	for isComplete := false; !isComplete; {
-		output, err := runCommand(ctx, c.getPath("callkernel"), "recover", "--json", "--database", n.DatabasePath,
+		output, err := subprocess.Run(ctx, c.getPath("callkernel"), "recover", "--json", "--database", n.DatabasePath,
 			"--directory", n.DirectoryPath, "--ca", n.TLS.CAFile, "--cert", n.TLS.CertFile)
 		var report callkernel.RecoveryReport
 		if decodeErr := json.Unmarshal(output, &report); decodeErr != nil {
@@ -266,6 +267,6 @@ func (c *cluster) listCalls(ctx context.Context, filter ...string) ([]string, er
 }
 
 func (c *cluster) runAsOperator(ctx context.Context, arguments ...string) ([]byte, error) {
-	return runCommand(ctx, c.getPath("callkernel"), append(arguments,
+	return subprocess.Run(ctx, c.getPath("callkernel"), append(arguments,
 		"--directory", c.getPath("directory.json"), "--ca", c.getPath("ca.crt"), "--cert", c.getPath("operators", "auditor.crt"))...)
 }

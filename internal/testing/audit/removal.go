@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/subprocess"
 )
 
 // removeInstances drains targets together, and kills each as soon as its drain has ended. Its shards have no other owner, so it
@@ -51,7 +52,7 @@ func (c *cluster) drainNode(ctx context.Context, n *node, killDelay time.Duratio
 // that are bound to n or results for it. A peer among draining needs no query: such a record would
 // keep its own drain from finishing.
 func (c *cluster) describeOpenWork(ctx context.Context, n *node, draining []*node) (string, error) {
-	description, err := runCommand(ctx, c.getPath("callkernel"), "calls", "list", "--ids", "--runs", "--database", n.DatabasePath)
+	description, err := subprocess.Run(ctx, c.getPath("callkernel"), "calls", "list", "--ids", "--runs", "--database", n.DatabasePath)
 	for _, peer := range c.nodes {
 		if err != nil || slices.Contains(draining, peer) {
 			continue
