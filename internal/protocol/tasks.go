@@ -170,6 +170,15 @@ func (m *Machine) dequeueTask(t *task) {
 	}
 }
 
+// noteSchedulerRestart is part of Start.
+func (m *Machine) noteSchedulerRestart() {
+	var methods []*scheduler.Method[*task]
+	for _, target := range listByMethod(m.getMethodSet()) {
+		methods = append(methods, &target.tasks)
+	}
+	m.scheduler.NoteRestart(methods)
+}
+
 // popTask returns the next runnable task, or nil. After a rollback, Release queues it again.
 func (m *Machine) popTask() *task {
 	t, found := m.scheduler.Next()

@@ -1,14 +1,47 @@
 package scheduler
 
-// Gate lets the handlers and abort hooks of its methods start only while it is open, highest priority first. It must not be copied
-// once it is used. The zero value is closed.
+import "cmp"
+
+// Gate lets the handlers and abort hooks of its methods start only while it is open, highest priority first. The fairness keys of one
+// priority take turns, whichever methods they call, and the queues of a key share its turns. A Gate must not be copied once it is used.
+// The zero value is closed.
 type Gate[T any] struct {
 	// HasNewTasks is set when more tasks may wait for the gate than at the latest CountRunnable.
 	HasNewTasks bool
 
-	queues    []*queue[T]
-	isOpen    bool
-	turnCount uint64
+	queues []*queue[T]
+	isOpen bool
+	// lastPosition is the highest gateTurn.position.
+	lastPosition uint64
+}
+
+// gateTurn orders the flows in the different queues of a gate.
+type gateTurn struct {
+	// position is raised whenever a task with the flow's precedence passes the gate, and ownPosition only for the flow's own tasks.
+	position, ownPosition uint64
+}
+
+func (g *Gate[T]) takeLastTurn() gateTurn {
+	g.lastPosition++
+	return gateTurn{position: g.lastPosition, ownPosition: g.lastPosition}
+}
+
+// endTurn moves the flows with the precedence of served to the back of all queues.
+func (g *Gate[T]) endTurn(served *flow[T]) {
+	served.turn = g.takeLastTurn()
+	for _, q := range g.queues {
+		if f := q.findFlow(served.precedence); f != nil {
+			f.turn.position = served.turn.position
+			f.moveToBack()
+		}
+	}
+}
+
+// compareTurns is negative if the next task of a passes their gate before that of b. Both must be runnable.
+func compareTurns[T any](a, b *queue[T]) int {
+	first, second := a.getNextFlow().turn, b.getNextFlow().turn
+	return cmp.Or(cmp.Compare(b.getPriority(), a.getPriority()),
+		cmp.Compare(first.position, second.position), cmp.Compare(first.ownPosition, second.ownPosition))
 }
 
 // AddMethod must precede the first task of method, and be called once for it.
@@ -60,11 +93,10 @@ func (s *Scheduler[T]) CountRunnable(gate *Gate[T]) (count, priority int) {
 	return count, priority
 }
 
-// selectGateQueue returns the queue whose task passes gate next, or nil. Those with equal priorities take turns.
+// selectGateQueue returns the queue whose task passes gate next, or nil.
 func (s *Scheduler[T]) selectGateQueue(gate *Gate[T]) (selected *queue[T]) {
 	for _, q := range gate.queues {
-		if s.isRunnable(q) && (selected == nil || q.getPriority() > selected.getPriority() ||
-			q.getPriority() == selected.getPriority() && q.gateTurn < selected.gateTurn) {
+		if s.isRunnable(q) && (selected == nil || compareTurns(q, selected) < 0) {
 			selected = q
 		}
 	}

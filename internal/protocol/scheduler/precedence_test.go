@@ -68,6 +68,49 @@ func TestGateOrdersItsMethodsByPriorityAndThenInTurn(t *testing.T) {
 	require.Equal(t, "3", s.passGate(&gate))
 }
 
+func (s *testScheduler) passGateRepeatedly(gate *Gate[*testTask]) (names string) {
+	for name := s.passGate(gate); name != ""; name = s.passGate(gate) {
+		names += name
+	}
+	return names
+}
+
+func addGatedMethods(gate *Gate[*testTask], count int) (methods []*Method[*testTask]) {
+	for range count {
+		methods = append(methods, &Method[*testTask]{})
+		gate.AddMethod(methods[len(methods)-1])
+	}
+	return methods
+}
+
+func TestKeyHasOneTurnAcrossTheMethodsOfAGate(t *testing.T) {
+	var s testScheduler
+	var gate Gate[*testTask]
+	methods := addGatedMethods(&gate, 3)
+	for index, names := range []string{"aa", "bb", "cc"} {
+		s.enqueueFlow(methods[index], GatedTransaction, wire.Precedence{FairnessKey: "bulk"}, names)
+	}
+	for _, name := range []string{"1", "22", "3"} {
+		s.enqueueFlow(methods[0], GatedTransaction, wire.Precedence{FairnessKey: name}, name)
+	}
+	require.Equal(t, "a123b2cabc", s.passGateRepeatedly(&gate))
+}
+
+func TestShortestFlowsAreFirstAfterARestart(t *testing.T) {
+	var s testScheduler
+	var gate Gate[*testTask]
+	methods := append(addGatedMethods(&gate, 2), &Method[*testTask]{})
+	s.NoteRestart(methods)
+	require.Empty(t, s.startTasks())
+	for _, names := range []string{"aaa", "bb", "c", "d"} {
+		s.enqueueFlow(methods[len(names)%2], GatedTransaction, wire.Precedence{FairnessKey: names}, names)
+		s.enqueueFlow(methods[2], Transaction, wire.Precedence{FairnessKey: names}, names)
+	}
+	require.Equal(t, "cdbabaa", s.startTasks())
+	s.enqueueFlow(methods[0], GatedTransaction, wire.Precedence{FairnessKey: "later"}, "e")
+	require.Equal(t, "cdbaebaa", s.passGateRepeatedly(&gate))
+}
+
 func TestStartedRunsPrecedeNewOnes(t *testing.T) {
 	var s testScheduler
 	method := &Method[*testTask]{SlotLimit: 100}

@@ -35,8 +35,6 @@ type queue[T any] struct {
 	defaultLevel level[T]
 	// share is in Scheduler.ready while it is active.
 	share share[*queue[T]]
-	// gateTurn is Gate.turnCount as of the latest task from Next.
-	gateTurn uint64
 }
 
 // level holds the flows of one priority, in the order of their next turns.
@@ -55,6 +53,8 @@ type flow[T any] struct {
 	node, freshNode node[*flow[T]]
 	lanes           [laneCount]list[T]
 	selectedCount   uint
+	// turn is set only behind a gate.
+	turn gateTurn
 }
 
 func (q *queue[T]) countTasks() int {
@@ -67,6 +67,14 @@ func (q *queue[T]) findLevel(priority int) (index int, isFound bool) {
 
 // getPriority returns that of the next task. q must have a task.
 func (q *queue[T]) getPriority() int { return q.levels[0].priority }
+
+// findFlow returns nil if no task has precedence.
+func (q *queue[T]) findFlow(precedence wire.Precedence) *flow[T] {
+	if precedence.IsZero() && q.defaultFlow.level != nil {
+		return &q.defaultFlow
+	}
+	return q.flows[precedence]
+}
 
 func (q *queue[T]) add(entry *Entry[T], precedence wire.Precedence) {
 	f := &q.defaultFlow
@@ -81,6 +89,9 @@ func (q *queue[T]) add(entry *Entry[T], precedence wire.Precedence) {
 	if f.level == nil {
 		f.level, f.node.value, f.freshNode.value = q.getLevel(f.precedence.Priority), f, f
 		f.level.flows.push(&f.node)
+		if gate := q.getGate(); gate != nil {
+			f.turn = gate.takeLastTurn()
+		}
 	}
 	if entry.flow = f; entry.lane != wire.LaneBacklog && !f.hasFreshTask() {
 		f.level.freshFlows.push(&f.freshNode)
@@ -121,18 +132,42 @@ func (q *queue[T]) remove(entry *Entry[T]) {
 	}
 }
 
-// selectTask returns the next task of the flow whose turn it is. q must be runnable.
-func (q *queue[T]) selectTask() T {
-	flows := &q.levels[0].flows
+// getNextFlow returns the flow whose turn it is. q must be runnable.
+func (q *queue[T]) getNextFlow() *flow[T] {
 	if q.class.needsSlot() && q.method.usedSlots >= q.method.getBacklogSlotLimit() && q.getPriority() <= 0 {
-		flows = &q.levels[0].freshFlows
+		return q.levels[0].freshFlows.first.value
 	}
-	first := flows.first
-	if flows.length > 1 {
-		flows.remove(first)
-		flows.push(first)
+	return q.levels[0].flows.first.value
+}
+
+// sortFlows puts the flows with the fewest tasks first.
+func (q *queue[T]) sortFlows() {
+	for _, l := range q.levels {
+		flows := make([]*flow[T], 0, l.flows.length)
+		for current := l.flows.first; current != nil; current = current.next {
+			flows = append(flows, current.value)
+		}
+		slices.SortStableFunc(flows, func(a, b *flow[T]) int { return cmp.Compare(a.countTasks(), b.countTasks()) })
+		for _, f := range flows {
+			f.moveToBack()
+			if gate := q.getGate(); gate != nil { // The flows of its other queues are ordered by the same count.
+				f.turn.position = uint64(f.countTasks())
+				gate.lastPosition = max(gate.lastPosition, f.turn.position)
+			}
+		}
 	}
-	return first.value.selectTask()
+}
+
+// moveToBack puts f behind the other flows of its level.
+func (f *flow[T]) moveToBack() {
+	if l := f.level; l.flows.length > 1 {
+		l.flows.remove(&f.node)
+		l.flows.push(&f.node)
+		if f.hasFreshTask() {
+			l.freshFlows.remove(&f.freshNode)
+			l.freshFlows.push(&f.freshNode)
+		}
+	}
 }
 
 func (f *flow[T]) hasFreshTask() bool { return f.countTasks() > f.lanes[wire.LaneBacklog].length }

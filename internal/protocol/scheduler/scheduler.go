@@ -51,6 +51,8 @@ type Scheduler[T any] struct {
 	// queuedCounts has the number of entries of each class.
 	queuedCounts [classCount]int
 	isStopped    bool
+	// restartedMethods is the argument of NoteRestart until the first task.
+	restartedMethods []*Method[T]
 }
 
 // Entry is the handle of one task. It must not be copied while it is queued.
@@ -121,6 +123,9 @@ func (s *Scheduler[T]) Remove(entry *Entry[T]) {
 
 // Next returns the task to run next, which the caller must Remove. ChargeTask should follow.
 func (s *Scheduler[T]) Next() (task T, found bool) {
+	if s.restartedMethods != nil && s.HasReadyTask() {
+		s.sortRestartedFlows()
+	}
 	q := s.findNextQueue()
 	if s.uncharged = q; q == nil {
 		return task, false
@@ -129,11 +134,26 @@ func (s *Scheduler[T]) Next() (task T, found bool) {
 	if q.class.needsSlot() {
 		q.method.lastSlotClass = q.class
 	}
+	f := q.getNextFlow()
 	if gate := q.getGate(); gate != nil {
-		gate.turnCount++
-		q.gateTurn = gate.turnCount
+		gate.endTurn(f)
+	} else {
+		f.moveToBack()
 	}
-	return q.selectTask(), true
+	return f.selectTask(), true
+}
+
+// NoteRestart says that the tasks which are queued before the first task runs are those of an earlier process, whose order of turns is lost.
+// The flows of methods then start with the shortest. In the order of their oldest tasks, a backlog would get the first turn after each failover.
+func (s *Scheduler[T]) NoteRestart(methods []*Method[T]) { s.restartedMethods = methods }
+
+func (s *Scheduler[T]) sortRestartedFlows() {
+	for _, method := range s.restartedMethods {
+		for class := range classCount {
+			method.queues[class].sortFlows()
+		}
+	}
+	s.restartedMethods = nil
 }
 
 // ChargeTask takes the time for which the latest task from Next has occupied the writer.
