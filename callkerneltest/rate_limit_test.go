@@ -103,7 +103,7 @@ func TestBacklogGetsOneTurnUnderASharedLimit(t *testing.T) {
 				}
 				hotStarts = nil
 				for step := 0; !slices.Contains(hotStarts, fmt.Sprint("tenant ", tenantCount-1)); step++ {
-					require.Less(t, step, 600, "the last tenant has not started")
+					require.Less(t, step, 45, "the last tenant has not started; the share of their instance alone would take 70 s")
 					if sim.Sleep(time.Second); hasCrashes && step%5 == 0 {
 						service.ListNodes()[step%3].Crash()
 					}

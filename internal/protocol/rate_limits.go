@@ -141,6 +141,7 @@ func (m *Machine) advanceRateLimits() {
 		}
 		load := ratelimit.Load{CommitDuration: m.writerLoad.CommitDuration}
 		load.WaitingCount, load.Priority = m.scheduler.CountRunnable(&limit.gate)
+		load.KeyCount = limit.gate.CountKeys(load.Priority)
 		limit.advancedAt, limit.wakeAt, limit.hasIssued = now, limit.Advance(now, load), false
 		m.scheduler.SetGateOpen(&limit.gate, limit.CanIssue())
 	}

@@ -92,7 +92,7 @@ func newSampleFrame() Frame {
 			&RecordPage{After: 9, Summary: &RecordSummary{CollectedThrough: 2}, Tags: []TaggedCall{{id, EncodeCallTags("key", nil)}}},
 			&Call{Sequence: 16, CallID: id, Method: method, Terms: &CallTerms{Precedence: Precedence{Priority: -3, FairnessKey: "tenant"}}},
 			&PermitDemand{
-				Limit: "provider", LinkID: 7, Number: 2, SentAt: 9, Count: 5, LastGrant: 3, Priority: 1, Validity: 8, IsHome: true,
+				Limit: "provider", LinkID: 7, Number: 2, SentAt: 9, Count: 5, LastGrant: 3, Priority: 1, KeyCount: 6, Validity: 8, IsHome: true,
 				Reports: []PermitReport{{Grant: 3, Count: 1, Age: 4}, {Grant: 3, Count: 2, IsUnused: true}},
 			},
 			&PermitGrant{Limit: "provider", LinkID: 7, Number: 4, Count: 5, ExpiresAt: 17},

@@ -33,8 +33,8 @@ type PermitDemand struct {
 	// Count is the number of permits that the sender needs in addition to the grants up to LastGrant.
 	Count     int
 	LastGrant uint64
-	// Priority is that of the sender's next run.
-	Priority int
+	// Priority is that of the sender's next run, and KeyCount the number of fairness keys whose runs wait with it.
+	Priority, KeyCount int
 	// Validity is how long a permit has to stay usable.
 	Validity time.Duration
 	// IsHome says that the receiver is the first instance that the sender asks.
@@ -88,6 +88,7 @@ func (m *PermitDemand) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Int(&c, &m.Count)
 	binenc.Uint(&c, &m.LastGrant)
 	binenc.Int(&c, &m.Priority)
+	binenc.Int(&c, &m.KeyCount)
 	binenc.Int(&c, &m.Validity)
 	c.Flags(&m.IsHome, &m.NeedsReply)
 	binenc.Slice(&c, &m.Reports, func(c *binenc.Coder, report *PermitReport) {
@@ -128,7 +129,7 @@ func checkLimitName(name string) error {
 
 func (m *PermitDemand) validateFields() error {
 	err := cmp.Or(checkLimitName(m.Limit), checkClock("SentAt", m.SentAt), checkRange("Count", m.Count, 0, maxCount),
-		checkPriority(m.Priority), checkRange("Validity", m.Validity, 0, MaxPermitValidity))
+		checkPriority(m.Priority), checkRange("KeyCount", m.KeyCount, 0, maxCount), checkRange("Validity", m.Validity, 0, MaxPermitValidity))
 	for index := 0; index < len(m.Reports) && err == nil; index++ {
 		err = cmp.Or(checkRange("PermitReport.Count", m.Reports[index].Count, 0, maxCount), checkClock("PermitReport.Age", m.Reports[index].Age))
 	}

@@ -56,7 +56,9 @@ type Options struct {
 type Load struct {
 	// WaitingCount is the number of those that could start at once, and Priority is that of the first.
 	WaitingCount, Priority int
-	CommitDuration         time.Duration
+	// KeyCount is the number of fairness keys among the tasks of Priority.
+	KeyCount       int
+	CommitDuration time.Duration
 }
 
 // Limiter is the state of one limit at one instance. A rollback restores none of it, since what it then remembers is only more cautious.
@@ -97,6 +99,7 @@ func New(options Options, members Members, now time.Duration) *Limiter {
 	l := &Limiter{
 		name: options.Name, self: options.Self, rate: options.Rate, incarnation: options.Incarnation, host: options.Host, random: options.Random, now: now,
 	}
+	l.owner.random = options.Random
 	l.borrower.pacer.setRate(l.rate.Count, l.rate.Period, slackPercent)
 	l.borrower.useReserve = getMaxUseReserve(l.rate)
 	hasLostCharges := options.HasPredecessors
@@ -191,12 +194,16 @@ func (l *Limiter) exchangePermits() (wakeAt time.Duration) {
 func (l *Limiter) grantPermits() {
 	o := &l.owner
 	for count := o.countGrantablePermits(l.now); count > 0; count = o.countGrantablePermits(l.now) {
-		c := o.selectClient(func(instance string) bool { return l.getSession(instance) != 0 })
+		c, isOutOfTurn := o.selectClient()
 		if c == nil {
 			return
 		}
+		if l.getSession(c.instance) == 0 {
+			c.demand.Count = 0
+			continue
+		}
 		l.needsSave = true
-		l.send(c.instance, o.grant(c, count, l.now, l.load.CommitDuration, l.rate))
+		l.send(c.instance, o.grant(c, isOutOfTurn, count, l.now, l.load.CommitDuration, l.rate))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -292,6 +293,32 @@ func TestHigherPriorityTakesTheSharesOfBusyInstances(t *testing.T) {
 	}
 	f.runFor(10 * time.Second)
 	require.GreaterOrEqual(t, len(f.getInstance(15).requests), 800)
+}
+
+func TestInstancesGetPermitsInProportionToTheirKeys(t *testing.T) {
+	for _, rate := range []Rate{{100, time.Second}, {20, 10 * time.Second}, {5, time.Second}} {
+		for _, keyCounts := range [][]int{{3}, {21}, {2, 4, 8, 16}} {
+			f, totalKeyCount := newFleet(1, 16, rate, true), 0
+			keyCounts = append(keyCounts, slices.Repeat([]int{1}, 16-len(keyCounts))...)
+			for index, keyCount := range keyCounts {
+				f.getInstance(index).load = Load{WaitingCount: endlessWork, KeyCount: keyCount}
+				f.getInstance(index).advance()
+				totalKeyCount += keyCount
+			}
+			periodCount := 2000 / rate.Count
+			f.runFor(time.Duration(periodCount) * rate.Period)
+			_, most := f.countWindows(f.requests, 0, rate.Period)
+			require.LessOrEqual(t, most, rate.Count)
+			require.GreaterOrEqual(t, len(f.requests), periodCount*rate.Count*9/10)
+			var counts []int
+			for index, keyCount := range keyCounts {
+				count := len(f.getInstance(index).requests)
+				counts = append(counts, count)
+				assert.GreaterOrEqual(t, count, len(f.requests)*keyCount/totalKeyCount*2/3, "%v, keys %v, instance %d", rate, keyCounts, index)
+			}
+			t.Logf("%v: the keys %v got %v requests", rate, keyCounts, counts)
+		}
+	}
 }
 
 func TestSingleCallsWaitLittleBelowTheLimit(t *testing.T) {

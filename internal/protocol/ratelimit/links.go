@@ -30,8 +30,8 @@ type link struct {
 	session, id           uint64
 	lastNumber, lastGrant uint64
 	// askedCount is what the grants have left of the latest demand, which was sent at askedAt.
-	askedCount, askedPriority int
-	askedAt                   time.Duration
+	askedCount, askedPriority, askedKeyCount int
+	askedAt                                  time.Duration
 	// unansweredCount is the number of demands that have timed out since the owner's latest message.
 	unansweredCount int
 	lentAt          time.Duration
@@ -56,10 +56,10 @@ func (g grantReference) addReport(report pendingReport, dueAt time.Duration) {
 	k.reports = append(k.reports, report)
 }
 
-// isAsked reports whether the owner has a current demand.
-func (k *link) isAsked(now time.Duration, priority int, rate Rate) bool {
-	age := now - k.askedAt
-	return k.askedCount > 0 && age < askInterval && (k.askedPriority == priority || age < rate.getTick())
+// isAsked reports whether the owner has a current demand. One stays current until the keys have grown by half, which saves most messages.
+func (k *link) isAsked(now time.Duration, load *Load, rate Rate) bool {
+	age, fitsLoad := now-k.askedAt, k.askedPriority == load.Priority && 2*load.KeyCount < 3*max(k.askedKeyCount, 1)
+	return k.askedCount > 0 && age < askInterval && (fitsLoad || age < rate.getTick())
 }
 
 // linkTable has the links of a borrower.
@@ -107,7 +107,7 @@ func (t *linkTable) listLenders(now time.Duration, rate Rate) []*link {
 
 // askHome keeps a demand for missingCount permits at the first owner.
 func (l *Limiter) askHome(missingCount int) {
-	if home := l.links.links[0]; l.connect(home) && (!home.isAsked(l.now, l.load.Priority, l.rate) || 2*home.askedCount <= missingCount) {
+	if home := l.links.links[0]; l.connect(home) && (!home.isAsked(l.now, &l.load, l.rate) || 2*home.askedCount <= missingCount) {
 		l.sendDemand(home, missingCount)
 	}
 }
@@ -120,7 +120,7 @@ func (l *Limiter) askLenders(missingCount int) {
 	targetCount := min(missingCount<<doublingCount, len(lenders))
 	askedCount := 0
 	for _, k := range lenders {
-		if k.askedCount > 0 && l.connect(k) && k.isAsked(l.now, l.load.Priority, l.rate) {
+		if k.askedCount > 0 && l.connect(k) && k.isAsked(l.now, &l.load, l.rate) {
 			askedCount++
 		}
 	}
@@ -129,7 +129,7 @@ func (l *Limiter) askLenders(missingCount int) {
 			return
 		}
 		t.cursor = (t.cursor + 1) % len(lenders)
-		if k := lenders[t.cursor]; !k.isAsked(l.now, l.load.Priority, l.rate) && l.connect(k) {
+		if k := lenders[t.cursor]; !k.isAsked(l.now, &l.load, l.rate) && l.connect(k) {
 			askedCount++
 			l.sendDemand(k, (missingCount+targetCount-1)/targetCount)
 		}
@@ -167,13 +167,15 @@ func (l *Limiter) sendDemand(k *link, count int) {
 	}
 	k.lastNumber++
 	demand := &wire.PermitDemand{
-		Limit: l.name, LinkID: k.id, Number: k.lastNumber, SentAt: l.now, Count: count, LastGrant: k.lastGrant, Priority: l.load.Priority,
+		Limit: l.name, LinkID: k.id, Number: k.lastNumber, SentAt: l.now, Count: count, LastGrant: k.lastGrant,
+		Priority: l.load.Priority, KeyCount: l.load.KeyCount,
 		Validity: min(minValidity+4*l.load.CommitDuration, wire.MaxPermitValidity), IsHome: k == l.links.links[0], NeedsReply: k.unansweredCount > 0,
 	}
 	for _, report := range k.reports {
 		demand.Reports = append(demand.Reports, report.encode(l.now))
 	}
-	k.askedCount, k.askedPriority, k.askedAt, k.reports, k.reportAt = count, demand.Priority, l.now, k.reports[:0], 0
+	k.askedCount, k.askedPriority, k.askedKeyCount, k.askedAt = count, demand.Priority, demand.KeyCount, l.now
+	k.reports, k.reportAt = k.reports[:0], 0
 	l.send(k.instance, demand)
 }
 

@@ -2,6 +2,7 @@ package ratelimit
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const demandLifetime = 2 * askInterval
 // Invariant: a permit is granted only while openCount and charges.total sum to less than share. It counts in openCount until it
 // is reported or has expired, and then, unless it was unused, in charges for the cooldown.
 type owner struct {
+	random    *rand.Rand
 	share     int
 	charges   chargeList
 	openCount int
@@ -45,6 +47,8 @@ type openGrant struct {
 	size, count int
 	// endsBy is when the use of each has ended at the latest.
 	endsBy time.Duration
+	// isOutOfTurn says that the client has got it for its extra keys.
+	isOutOfTurn bool
 }
 
 // receiveDemand requires a time now at which demand had arrived.
@@ -78,10 +82,14 @@ func (o *owner) applyReport(c *client, report wire.PermitReport, now time.Durati
 	}
 	count := min(report.Count, c.grants[index].count)
 	c.grants[index].count -= count
-	if o.openCount -= count; report.IsUnused {
-		o.pacer.removeEvents(count)
-	} else {
+	switch o.openCount -= count; {
+	case !report.IsUnused:
 		o.charges.add(now-report.Age+rate.getCooldown(), count, rate)
+	case c.grants[index].isOutOfTurn && c.demand.KeyCount > 1:
+		// The client still waits, so other owners have granted at the same time. A random delay moves this one to another phase.
+		o.pacer.removeEvents(float64(count) - o.random.Float64())
+	default:
+		o.pacer.removeEvents(float64(count))
 	}
 }
 
@@ -114,19 +122,43 @@ func (o *owner) hasDemand() bool {
 	return slices.ContainsFunc(o.clients, func(c *client) bool { return c.demand.Count > 0 })
 }
 
-// selectClient returns the reachable client whose demand is next, or nil.
-func (o *owner) selectClient(isReachable func(instance string) bool) (selected *client) {
+// selectClient returns the client whose demand is next, or nil. Within a priority, each client gets permits in proportion to its fairness keys.
+// So a backlog on all instances does not confine the other tenants of one instance to its share.
+func (o *owner) selectClient() (next *client, isOutOfTurn bool) {
 	for _, c := range o.clients {
-		if c.demand.Count == 0 || selected != nil && !c.precedes(selected) {
-			continue
-		}
-		if isReachable(c.instance) {
-			selected = c
-		} else {
-			c.demand.Count = 0
+		if c.demand.Count > 0 && (next == nil || c.precedes(next)) {
+			next = c
 		}
 	}
-	return selected
+	// Each key that another client has more than next takes one part. Equal clients thus keep to their homes, which spreads their permits evenly.
+	totalExtraCount, clientCount := 0, 0
+	for _, c := range o.clients {
+		if c.competesWith(next) {
+			totalExtraCount, clientCount = totalExtraCount+c.countExtraKeys(next), clientCount+1
+		}
+	}
+	if totalExtraCount == 0 {
+		return next, false
+	}
+	part := o.random.IntN(totalExtraCount + clientCount*max(next.demand.KeyCount, 1))
+	for _, c := range o.clients {
+		if !c.competesWith(next) {
+			continue
+		}
+		if part -= c.countExtraKeys(next); part < 0 {
+			return c, true
+		}
+	}
+	return next, false
+}
+
+// competesWith allows a nil other if no client has a demand.
+func (c *client) competesWith(other *client) bool {
+	return c.demand.Count > 0 && c.demand.Priority == other.demand.Priority
+}
+
+func (c *client) countExtraKeys(other *client) int {
+	return max(c.demand.KeyCount-max(other.demand.KeyCount, 1), 0)
 }
 
 // precedes orders clients by priority, then puts those first whose home this instance is, and then lets them take turns.
@@ -148,13 +180,13 @@ func (o *owner) countGrantablePermits(now time.Duration) int {
 }
 
 // grant gives c up to maxCount permits. commitDuration is how long the grant is expected to wait before it is sent.
-func (o *owner) grant(c *client, maxCount int, now, commitDuration time.Duration, rate Rate) *wire.PermitGrant {
+func (o *owner) grant(c *client, isOutOfTurn bool, maxCount int, now, commitDuration time.Duration, rate Rate) *wire.PermitGrant {
 	count, validity := min(maxCount, c.demand.Count), min(c.demand.Validity+2*commitDuration, wire.MaxPermitValidity)
 	o.lastGrant++
 	o.pacer.addEvents(now, count)
 	o.openCount, o.lastGrantAt = o.openCount+count, now
 	c.demand.Count, c.lastGrant = c.demand.Count-count, o.lastGrant
-	c.grants = append(c.grants, openGrant{number: o.lastGrant, size: count, count: count, endsBy: now + validity + rate.getMargin()})
+	c.grants = append(c.grants, openGrant{number: o.lastGrant, size: count, count: count, endsBy: now + validity + rate.getMargin(), isOutOfTurn: isOutOfTurn})
 	// The borrower's clock had passed SentAt when the demand arrived, so it reaches this time within validity.
 	untilExpiry := now - c.receivedAt + validity
 	expiresAt := c.demand.SentAt + untilExpiry - untilExpiry/driftDivisor

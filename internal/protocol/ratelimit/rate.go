@@ -73,6 +73,6 @@ func (p *pacer) addEvents(now time.Duration, count int) {
 }
 
 // removeEvents undoes addEvents.
-func (p *pacer) removeEvents(count int) { p.nextAt -= float64(count) * p.interval }
+func (p *pacer) removeEvents(count float64) { p.nextAt -= count * p.interval }
 
 func (p *pacer) getNextTime() time.Duration { return time.Duration(p.nextAt) + 1 }

@@ -1,6 +1,11 @@
 package scheduler
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
+)
 
 // Gate lets the handlers and abort hooks of its methods start only while it is open, highest priority first. The fairness keys of one
 // priority take turns, whichever methods they call, and the queues of a key share its turns. A Gate must not be copied once it is used.
@@ -13,6 +18,8 @@ type Gate[T any] struct {
 	isOpen bool
 	// lastPosition is the highest gateTurn.position.
 	lastPosition uint64
+	// keyCounts has the number of distinct fairness keys of each priority that has tasks.
+	keyCounts map[int]int
 }
 
 // gateTurn orders the flows in the different queues of a gate.
@@ -60,6 +67,22 @@ func (g *Gate[T]) CountQueued() (count int) {
 		count += q.countTasks()
 	}
 	return count
+}
+
+// CountKeys returns the number of fairness keys that have tasks with priority. The tasks without a key count as one.
+func (g *Gate[T]) CountKeys(priority int) int { return g.keyCounts[priority] }
+
+// adjustKeyCount must precede the addition of a flow, with a delta of 1, and follow its removal, with -1.
+func (g *Gate[T]) adjustKeyCount(precedence wire.Precedence, delta int) {
+	if slices.ContainsFunc(g.queues, func(q *queue[T]) bool { return q.findFlow(precedence) != nil }) {
+		return
+	}
+	if g.keyCounts == nil {
+		g.keyCounts = map[int]int{}
+	}
+	if g.keyCounts[precedence.Priority] += delta; g.keyCounts[precedence.Priority] == 0 {
+		delete(g.keyCounts, precedence.Priority)
+	}
 }
 
 func (q *queue[T]) getGate() *Gate[T] {

@@ -93,7 +93,9 @@ func TestKeyHasOneTurnAcrossTheMethodsOfAGate(t *testing.T) {
 	for _, name := range []string{"1", "22", "3"} {
 		s.enqueueFlow(methods[0], GatedTransaction, wire.Precedence{FairnessKey: name}, name)
 	}
+	require.Equal(t, 4, gate.CountKeys(0))
 	require.Equal(t, "a123b2cabc", s.passGateRepeatedly(&gate))
+	require.Empty(t, gate.keyCounts)
 }
 
 func TestShortestFlowsAreFirstAfterARestart(t *testing.T) {

@@ -70,34 +70,43 @@ func (q *queue[T]) getPriority() int { return q.levels[0].priority }
 
 // findFlow returns nil if no task has precedence.
 func (q *queue[T]) findFlow(precedence wire.Precedence) *flow[T] {
-	if precedence.IsZero() && q.defaultFlow.level != nil {
+	switch {
+	case !precedence.IsZero():
+		return q.flows[precedence]
+	case q.defaultFlow.level != nil:
 		return &q.defaultFlow
 	}
-	return q.flows[precedence]
+	return nil
 }
 
 func (q *queue[T]) add(entry *Entry[T], precedence wire.Precedence) {
-	f := &q.defaultFlow
-	if !precedence.IsZero() {
-		if f = q.flows[precedence]; f == nil {
-			if f = (&flow[T]{precedence: precedence}); q.flows == nil {
-				q.flows = map[wire.Precedence]*flow[T]{}
-			}
-			q.flows[f.precedence] = f
-		}
-	}
-	if f.level == nil {
-		f.level, f.node.value, f.freshNode.value = q.getLevel(f.precedence.Priority), f, f
-		f.level.flows.push(&f.node)
-		if gate := q.getGate(); gate != nil {
-			f.turn = gate.takeLastTurn()
-		}
+	f := q.findFlow(precedence)
+	if f == nil {
+		f = q.addFlow(precedence)
 	}
 	if entry.flow = f; entry.lane != wire.LaneBacklog && !f.hasFreshTask() {
 		f.level.freshFlows.push(&f.freshNode)
 	}
 	f.lanes[entry.lane].push(&entry.node)
 	q.laneLengths[entry.lane]++
+}
+
+func (q *queue[T]) addFlow(precedence wire.Precedence) *flow[T] {
+	var turn gateTurn
+	if gate := q.getGate(); gate != nil {
+		gate.adjustKeyCount(precedence, 1)
+		turn = gate.takeLastTurn()
+	}
+	f := &q.defaultFlow
+	if !precedence.IsZero() {
+		if f = (&flow[T]{precedence: precedence}); q.flows == nil {
+			q.flows = map[wire.Precedence]*flow[T]{}
+		}
+		q.flows[precedence] = f
+	}
+	f.level, f.turn, f.node.value, f.freshNode.value = q.getLevel(precedence.Priority), turn, f, f
+	f.level.flows.push(&f.node)
+	return f
 }
 
 // getLevel adds the level of priority if it is missing.
@@ -129,6 +138,9 @@ func (q *queue[T]) remove(entry *Entry[T]) {
 	}
 	if f.level = nil; f != &q.defaultFlow {
 		delete(q.flows, f.precedence)
+	}
+	if gate := q.getGate(); gate != nil {
+		gate.adjustKeyCount(f.precedence, -1)
 	}
 }
 

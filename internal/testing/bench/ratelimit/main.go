@@ -2,7 +2,7 @@
 //
 // One tenant's backlog goes to one instance of the callee, whose handler sends a request to a provider in this process. Single calls probe
 // the time until their first request. A phase without faults is followed by one in which nodes are killed or paused. The command prints
-// the figures, and fails if the provider has got too many requests in any second, or if the first phase has missed a target.
+// the figures, and fails if the provider has got too many requests in any second, or if a phase without pauses has missed a target.
 package main
 
 import (
@@ -25,7 +25,6 @@ import (
 
 const (
 	nodeCount      = 2 * replicaCount
-	probeInterval  = 300 * time.Millisecond
 	faultInterval  = 6 * time.Second
 	warmUpDuration = 3 * time.Second
 	requestTimeout = time.Minute
@@ -44,6 +43,9 @@ var (
 	providerLatency = flag.Duration("provider-latency", 5*time.Millisecond, "time in which the provider answers")
 	quietDuration   = flag.Duration("quiet", 20*time.Second, "duration of the phase without faults")
 	faultDuration   = flag.Duration("faults", time.Minute, "duration of the phase with faults")
+	hasOnlyKills    = flag.Bool("kills", false, "inject only kills, and check the targets under them too")
+	probeInterval   = flag.Duration("probe-interval", 300*time.Millisecond, "time between probes, whose kinds alternate")
+	printsFaults    = flag.Bool("print-faults", false, "print the requests and the slowest start after each fault")
 	seed            = flag.Uint64("seed", 1, "selects the faults")
 	parentPath      = flag.String("directory", "", "where the temporary directory is created")
 )
@@ -90,6 +92,8 @@ type fleet struct {
 	addresses, httpAddresses []string
 	nodes                    [nodeCount]*process.Process
 	provider                 provider
+	faults                   []fault
+	probes                   []probe
 }
 
 func runParent() (err error) {
@@ -153,34 +157,11 @@ func (f *fleet) measurePhases() (result report, err error) {
 	faults.Go(func() { result.Faults, faultErr = f.injectFaults() })
 	result.UnderFaults, err = f.measurePhase("faults", *faultDuration)
 	faults.Wait()
+	if *printsFaults {
+		f.printFaults()
+	}
 	result.MaxRequests = f.provider.measureRate(time.Time{}).Max
 	return result, errors.Join(err, faultErr)
-}
-
-// injectFaults kills or pauses one node at a time, two in three times one of the callee.
-func (f *fleet) injectFaults() (counts map[string]int, _ error) {
-	random, counts := rand.New(rand.NewPCG(*seed, 0)), map[string]int{}
-	for number := range int(*faultDuration / faultInterval) {
-		index, outage := random.IntN(replicaCount), time.Duration(random.Int64N(int64(faultInterval/2)))
-		if number%3 != 2 {
-			index += replicaCount
-		}
-		if random.IntN(3) == 0 {
-			counts["pause"]++
-			f.nodes[index].Pause()
-			time.Sleep(outage)
-			f.nodes[index].Resume()
-		} else {
-			counts["kill"]++
-			f.nodes[index].Kill()
-			time.Sleep(outage)
-			if err := f.startNode(index); err != nil {
-				return counts, err
-			}
-		}
-		time.Sleep(faultInterval - outage)
-	}
-	return counts, nil
 }
 
 func (f *fleet) measurePhase(phase string, duration time.Duration) (figures phaseFigures, err error) {
@@ -190,12 +171,14 @@ func (f *fleet) measurePhase(phase string, duration time.Duration) (figures phas
 	for number := 0; time.Since(start) < duration; number++ {
 		kind := []string{probeUrgent, probeTenant, probeDefault}[number%3]
 		probes.Go(func() {
+			submittedAt := time.Now()
 			delay, probeErr := f.runProbe(kind, fmt.Sprint(phase, number))
 			mutex.Lock()
 			defer mutex.Unlock()
+			f.probes = append(f.probes, probe{kind, submittedAt, delay})
 			delays[kind], err = append(delays[kind], delay), errors.Join(err, probeErr)
 		})
-		time.Sleep(probeInterval)
+		time.Sleep(*probeInterval)
 	}
 	figures.RequestsPerSecond, figures.StartDelays = f.provider.measureRate(start), map[string]delayFigures{}
 	probes.Wait()
@@ -224,12 +207,19 @@ func (r *report) checkTargets() (err error) {
 	if r.MaxRequests > *limitCount {
 		err = fmt.Errorf("the provider got %d requests in one second; the limit is %d", r.MaxRequests, *limitCount)
 	}
-	if mean := r.Quiet.RequestsPerSecond.Mean; mean < minUtilization*float64(*limitCount) {
-		err = errors.Join(err, fmt.Errorf("without faults, the provider got %.1f requests per second; the limit is %d", mean, *limitCount))
+	if *hasOnlyKills {
+		err = errors.Join(err, r.UnderFaults.checkTargets("under kills"))
 	}
-	for kind, delays := range r.Quiet.StartDelays {
+	return errors.Join(err, r.Quiet.checkTargets("without faults"))
+}
+
+func (p *phaseFigures) checkTargets(condition string) (err error) {
+	if mean := p.RequestsPerSecond.Mean; mean < minUtilization*float64(*limitCount) {
+		err = fmt.Errorf("%s, the provider got %.1f requests per second; the limit is %d", condition, mean, *limitCount)
+	}
+	for kind, delays := range p.StartDelays {
 		if delays.Max > maxStartDelay.Milliseconds() {
-			err = errors.Join(err, fmt.Errorf("without faults, an %s call started after %d ms; expected at most %s", kind, delays.Max, maxStartDelay))
+			err = errors.Join(err, fmt.Errorf("%s, a call of the kind %s started after %d ms; expected at most %s", condition, kind, delays.Max, maxStartDelay))
 		}
 	}
 	return err

@@ -31,6 +31,14 @@ func (p *provider) getFirstTime(name string) time.Time {
 	return p.firstTimes[name]
 }
 
+func (p *provider) countRequests(start time.Time, duration time.Duration) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	first, _ := slices.BinarySearchFunc(p.times, start, time.Time.Compare)
+	end, _ := slices.BinarySearchFunc(p.times, start.Add(duration), time.Time.Compare)
+	return end - first
+}
+
 // rateFigures describes the requests in all sliding windows of one second.
 type rateFigures struct {
 	Min  int     `json:"min"`
