@@ -46,6 +46,9 @@ A key that came over HTTP matches with or without its prefix "http:". The larges
 				filter.Kinds = []adminapi.Kind{adminapi.KindRun}
 			}
 			filter.NewestFirst = slices.ContainsFunc(filter.States, base.State.IsFinal)
+			if err := s.checkErrorCodes(ctx, filter, false); err != nil {
+				return err
+			}
 			if printsIDs {
 				return s.printListing(ctx, filter, limit, printCallIDs)
 			}

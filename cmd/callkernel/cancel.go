@@ -96,6 +96,9 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 		return newExitError(exitUsage, "--state %q includes a final state; only open calls can be cancelled", f.stateNames)
 	}
 	filter.NewestFirst = true
+	if err := s.checkErrorCodes(ctx, filter, !f.isDryRun); err != nil {
+		return err
+	}
 	var compensationCount atomic.Int64
 	replies := adminapi.Broadcast(s.selected, func(caller adminapi.Target) (calls []*selectedCall, _ error) {
 		err := visitRecords(ctx, caller, filter, func(call adminapi.Record) {

@@ -158,6 +158,28 @@ func TestErrorCodeFiltersListAndRedrive(t *testing.T) {
 	}
 }
 
+func TestMistypedErrorCodeIsRefusedOrReported(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	declined, stolen := d.failCharge("decline"), d.failCharge("stolen card")
+	for _, code := range []string{"declnied", "DECLINED", "card_declined", "decline"} {
+		assert.Contains(t, d.runCLI(exitUsage, "redrive", "--exclude-error-code", code, "--yes").stderr, `the similar code "declined"`)
+	}
+	for _, args := range [][]string{
+		{"redrive", "--exclude-error-code=declnied", "--dry-run"}, {"redrive", "--error-code=declnied", "--yes"},
+		{"calls", "list", "--error-code=declnied"}, {"calls", "list", "--state=failed", "--exclude-error-code=declnied"},
+	} {
+		assert.Contains(t, d.runCLI(0, args...).stderr, `the error code "declnied". Their codes: declined, stolen`)
+	}
+	assert.Contains(t, d.runCLI(0, "cancel", "--exclude-error-code=declined", "--yes").stderr, `the error code "declined", or any other`)
+	assert.Zero(t, d.web.GetStatus(stolen).RedrivenAs)
+
+	stderr := d.runCLI(0, "redrive", "--exclude-error-code", "declined,card_declined,expired", "--yes").stderr
+	assert.NotContains(t, stderr, `"declined"`)
+	assert.NotZero(t, d.web.GetStatus(stolen).RedrivenAs)
+	assert.Zero(t, d.web.GetStatus(declined).RedrivenAs)
+}
+
 func TestPagePausesResumesAndTerminates(t *testing.T) {
 	t.Parallel()
 	b := startBrowser(t)

@@ -52,6 +52,9 @@ func (f *redriveFlags) redriveCalls(ctx context.Context, s *session, args []stri
 		return err
 	}
 	filter.Redrivable = true
+	if err := s.checkErrorCodes(ctx, filter, !f.isDryRun); err != nil {
+		return err
+	}
 	named, err := s.findCalls(ctx, args)
 	if err != nil {
 		return err
