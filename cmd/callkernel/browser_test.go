@@ -103,7 +103,18 @@ func (b browser) waitForCallIDs(expected ...callkernel.CallID) {
 // saveScreenshot writes an image that "go test -artifacts" keeps.
 func (b browser) saveScreenshot(name string) {
 	b.t.Helper()
-	image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+	b.saveImage(name, chromedp.FullScreenshot(100))
+}
+
+// saveWindowScreenshot is saveScreenshot for the visible part of the page.
+func (b browser) saveWindowScreenshot(name string) {
+	b.t.Helper()
+	b.saveImage(name, chromedp.CaptureScreenshot())
+}
+
+func (b browser) saveImage(name string, capture chromedp.Action[[]byte]) {
+	b.t.Helper()
+	image, err := chromedp.Run(b.ctx, capture)
 	require.NoError(b.t, err)
 	require.NoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), image, 0o600))
 }

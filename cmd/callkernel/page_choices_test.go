@@ -34,9 +34,7 @@ func TestDoubleClickSelectsOnlyTheCallsOfOneCode(t *testing.T) {
 	declined, blocked := d.failCharge("decline"), d.failCharge("stolen card")
 	b.runActions(chromedp.Navigate(d.startUI() + "&view=calls&state=failed"))
 	b.waitForCallIDs(blocked, declined)
-	center, err := chromedp.Run(b.ctx, chromedp.Evaluate[[2]float64](
-		"((box) => [box.x + box.width / 2, box.y + box.height / 2])("+formatLabelQuery("Select 1 with stolen")+".getBoundingClientRect())"))
-	require.NoError(t, err)
+	center := b.getCenter(formatLabelQuery("Select 1 with stolen"))
 	b.runActions(chromedp.MouseClickXY(center[0], center[1]), chromedp.MouseClickXY(center[0], center[1]))
 	b.clickLabel("Re-drive")
 	b.clickLabel("Confirm re-drive")
@@ -154,7 +152,7 @@ func TestFilterByInstanceAndAnotherServiceSelectsNothing(t *testing.T) {
 	b.waitForText("None.")
 }
 
-func TestNextPageClearsSelectionThatWasMadeWhileItLoaded(t *testing.T) {
+func TestSelectionThatWasMadeWhileTheNextPageLoadedDoesNotPauseIt(t *testing.T) {
 	t.Parallel()
 	b, d := startBrowser(t), startDeployment(t)
 	oldest := d.failCharge("decline")
@@ -173,4 +171,5 @@ func TestNextPageClearsSelectionThatWasMadeWhileItLoaded(t *testing.T) {
 	b.evaluateCondition("responseCount = 0")
 	b.waitForCondition("responseCount >= 2")
 	assert.False(t, b.evaluateCondition(`/paused/i.test(document.body.innerText)`))
+	assert.True(t, b.hasText("Re-drive 25 calls"))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -80,7 +81,8 @@ func (f *purgeFlags) purgeCalls(ctx context.Context, s *session, args []string) 
 	summary := operation.Purge(ctx, request, s.known)
 	stopProgress()
 	return cmp.Or(s.printResult(summary, func(p *printer) { f.printSummary(p, &summary) }),
-		s.reportGroupedFailures(ctx, summary.Failures, "the purge is incomplete; the command can be repeated"), checkPurgeIsComplete(&request, &summary))
+		s.reportGroupedFailures(ctx, summary.Failures, "the purge is incomplete; the command can be repeated"),
+		checkPurgeIsComplete(ctx, s.selected, &request, &summary))
 }
 
 func (f *purgeFlags) printSummary(p *printer, summary *servicewide.PurgeSummary) {
@@ -97,7 +99,8 @@ func (f *purgeFlags) printSummary(p *printer, summary *servicewide.PurgeSummary)
 	}
 }
 
-func checkPurgeIsComplete(request *adminapi.PurgeRequest, summary *servicewide.PurgeSummary) error {
+// checkPurgeIsComplete ignores summary.Failures.
+func checkPurgeIsComplete(ctx context.Context, selected adminapi.Fleet, request *adminapi.PurgeRequest, summary *servicewide.PurgeSummary) error {
 	isFound := map[base.CallID]bool{}
 	for _, id := range slices.Concat(summary.Calls, summary.OpenCalls) {
 		isFound[id] = true
@@ -106,19 +109,70 @@ func checkPurgeIsComplete(request *adminapi.PurgeRequest, summary *servicewide.P
 	case len(summary.UnknownServices) > 0:
 		return newExitError(exitFailure, "the purge is incomplete, because the directory lacks the callees %s", strings.Join(summary.UnknownServices, ", "))
 	case len(missing) > 0:
-		return newExitError(exitFailure, "no selected instance stores these calls, which may have expired: %s", formatCallIDs(missing))
+		return newExitError(exitNotFound, "no selected instance stores these calls, which may have expired: %s", formatCallIDs(missing))
+	case len(isFound)+len(summary.Failures) == 0:
+		return newExitError(exitNotFound, "no selected instance stores a call with these labels; %s", explainUnmatchedLabels(ctx, selected, request.Labels))
 	case len(summary.OpenCalls) > 0 && !request.DryRun:
 		return newExitError(exitUnhealthy, "the purge is incomplete; repeat it once the open calls have finished, or cancel them")
 	}
 	return nil
 }
 
+// explainUnmatchedLabels compares the names of labels with those of the newest calls. It shows no values, which can be personal data.
+func explainUnmatchedLabels(ctx context.Context, fleet adminapi.Fleet, labels map[string]string) string {
+	isUsed := map[string]bool{}
+	filter := adminapi.Filter{Kinds: []adminapi.Kind{adminapi.KindCall}, NewestFirst: true}
+	for _, call := range fleet.ListRecords(ctx, filter, adminapi.MaxPageSize).Records {
+		for name := range call.Labels {
+			isUsed[name] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		switch {
+		case len(isUsed) == 0:
+			return "the newest calls have no labels"
+		case !isUsed[name]:
+			return fmt.Sprintf("the newest calls have no label %q, but: %s", name, formatFirstItems(slices.Sorted(maps.Keys(isUsed))))
+		}
+	}
+	return "the names are in use, so a value differs, if only in case or spaces, or the calls have expired"
+}
+
+// purgeForPage implements adminapi.Server.PurgeCalls.
+func (s *session) purgeForPage(ctx context.Context, selected adminapi.Fleet, request adminapi.PurgeRequest) (adminapi.PurgeTotals, error) {
+	snapshot, err := s.loadLockedDirectory()
+	if err != nil {
+		return adminapi.PurgeTotals{}, err
+	}
+	operation := servicewide.Operation{Instances: selected, RetryTimeout: s.timeout, Progress: &servicewide.Progress{}}
+	summary := operation.Purge(ctx, request, s.remote.GetDeployment(snapshot).Instances)
+	totals := adminapi.PurgeTotals{
+		CallCount: len(summary.Calls), RunCount: len(summary.Runs), RedrivableCount: len(summary.RedrivableCalls), OpenCount: len(summary.OpenCalls),
+		Failures: summary.Failures,
+	}
+	if err := checkPurgeIsComplete(ctx, selected, &request, &summary); err != nil {
+		totals.Problem = err.Error()
+	}
+	return totals, nil
+}
+
+// maxListedItems bounds a list within a message.
+const maxListedItems = 10
+
 // formatCallIDs lists the first ids, and counts the others.
 func formatCallIDs(ids []base.CallID) string {
-	const maxListedIDs = 10
-	text := strings.Trim(fmt.Sprint(ids[:min(len(ids), maxListedIDs)]), "[]")
-	if len(ids) > maxListedIDs {
-		text += fmt.Sprintf(" and %d more, which --json lists", len(ids)-maxListedIDs)
+	text := strings.Trim(fmt.Sprint(ids[:min(len(ids), maxListedItems)]), "[]")
+	if len(ids) > maxListedItems {
+		text += fmt.Sprintf(" and %d more, which --json lists", len(ids)-maxListedItems)
+	}
+	return text
+}
+
+// formatFirstItems is formatCallIDs for names that no other output has.
+func formatFirstItems(items []string) string {
+	text := strings.Join(items[:min(len(items), maxListedItems)], ", ")
+	if len(items) > maxListedItems {
+		text += fmt.Sprintf(" and %d more", len(items)-maxListedItems)
 	}
 	return text
 }

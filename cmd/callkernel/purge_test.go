@@ -94,7 +94,7 @@ func TestPurgeReportsWhatItHasNotReached(t *testing.T) {
 		d.runCLI(exitUsage, append([]string{"purge"}, args...)...)
 	}
 	assert.Contains(t, d.runCLI(exitUnhealthy, "purge", id.String(), "--yes").stdout, "has not finished: "+id.String())
-	assert.Contains(t, d.runCLI(exitFailure, "purge", id.String()+"000", "--yes").stderr, "no selected instance stores these calls")
+	assert.Contains(t, d.runCLI(exitNotFound, "purge", id.String()+"000", "--yes").stderr, "no selected instance stores these calls")
 	d.runCLI(0, "terminate", id.String(), "--yes")
 	d.web.WaitForState(id, callkernel.StateFailed)
 	assert.Contains(t, d.runCLI(0, "purge", id.String(), "--dry-run").stdout, "Failed calls that lose their re-drive: "+id.String())
@@ -105,4 +105,16 @@ func TestPurgeReportsWhatItHasNotReached(t *testing.T) {
 	summary := decodeOutput[servicewide.PurgeSummary](d, 0, "purge", id.String(), "--yes", "--service", "web")
 	assert.Equal(t, []callkernel.CallID{id}, summary.Runs)
 	assert.Zero(t, d.payments.QueryInt("SELECT count(*) FROM callkernel_steps"))
+}
+
+func TestPurgeExplainsALabelThatSelectsNothing(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t)
+	assert.Contains(t, d.runCLI(exitNotFound, "purge", "--label", "customer=c-17", "--yes").stderr, "the newest calls have no labels")
+	d.web.WaitForState(kerneltest.Call(d.web, chargeMethod, "ok", callkernel.WithLabel("customer", "c-17")), callkernel.StateDone)
+	assert.Contains(t, d.runCLI(exitNotFound, "purge", "--label", "custmer=c-17", "--yes").stderr, `no label "custmer", but: customer`)
+	assert.Contains(t, d.runCLI(exitNotFound, "purge", "--label", "customer=C-17", "--dry-run").stderr, "a value differs")
+	for range 2 {
+		assert.Equal(t, "1 calls and 1 runs are purged.\n", d.runCLI(0, "purge", "--label", "customer=c-17", "--yes").stdout)
+	}
 }

@@ -45,7 +45,7 @@ func (s *session) servePage(ctx context.Context, port uint16) error {
 	}
 	defer listener.Close()
 	token, logger := rand.Text(), slog.New(slog.NewTextHandler(s.stderr, nil))
-	server := adminapi.NewHTTPServer(adminapi.Server{
+	api := adminapi.Server{
 		GetDeployment: s.watchDeployment(ctx),
 		Logger:        logger,
 		IdentifyOperator: func(request *http.Request) (string, error) {
@@ -54,7 +54,11 @@ func (s *session) servePage(ctx context.Context, port uint16) error {
 			}
 			return "(token)", nil
 		},
-	}.NewHandler(), logger)
+	}
+	if s.address == "" {
+		api.PurgeCalls = s.purgeForPage
+	}
+	server := adminapi.NewHTTPServer(api.NewHandler(), logger)
 	location := "http://" + listener.Addr().String() + "/#token=" + token
 	if err := s.printResult(map[string]string{"url": location}, func(p *printer) { p.printLine("%s", location) }); err != nil {
 		return err

@@ -77,6 +77,9 @@ type Server struct {
 	IdentifyOperator func(*http.Request) (string, error)
 	// IdentifyDataOperator is IdentifyOperator for the routes of DataController, which are not served if it is nil.
 	IdentifyDataOperator func(*http.Request) (string, error)
+	// PurgeCalls purges the calls that request selects at the instances of selected, and follows them through all services.
+	// It is nil unless the server reaches every instance of the directory.
+	PurgeCalls func(ctx context.Context, selected Fleet, request PurgeRequest) (PurgeTotals, error)
 	// Logger records who changed what.
 	Logger *slog.Logger
 	// MaxPayloadBytes bounds the response of a ResolveRequest. Default: base.PayloadBytesCeiling.
@@ -101,6 +104,7 @@ func (s Server) NewHandler() http.Handler {
 	if s.IdentifyDataOperator != nil {
 		s.addDataRoutes(mux)
 	}
+	mux.Handle(pagePurgeRoute, removeWriteTimeout(s.requireOperator(s.servePagePurge)))
 	board := &dashboard{server: s, monitor: Monitor{MaxWait: statusWait}}
 	for route, serve := range map[string]endpoint{
 		statusRoute:               s.serveStatus,

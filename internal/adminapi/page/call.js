@@ -6,6 +6,7 @@ import {
   createBadge, createBanner, createButton, createCallLink, createCard, createInstanceLink, createLink, createNote, createText, getTone,
 } from "./elements.js";
 import { formatAge, formatError, formatTime } from "./format.js";
+import { createPurgeButton } from "./purge.js";
 import { createRedriveButton } from "./redrive.js";
 import { Source } from "./source.js";
 import { createTimeline } from "./timeline.js";
@@ -25,6 +26,8 @@ function renderTrace(trace, withPayloads, source) {
       createElement("span", { class: "actions" },
         !withPayloads && createLink({ call: trace.call_id, payloads: true }, "Show payloads"),
         createRedriveButton([caller], () => source.reload()),
+        caller?.finished_at && createPurgeButton(caller.purged ? "Repeat purge" : "Purge call", `${trace.method} ${trace.call_id}`,
+          { call_ids: [trace.call_id] }, () => source.reload()),
         cancel?.possible && createButton("Cancel call", () => confirmCancel(trace, source), "bad"),
         !cancel?.possible && trace.termination && createButton("Terminate run", () => confirmTermination(trace, source), "bad"))),
     createBanner("diagnosis", trace.needs_attention ? "bad" : getTone(trace.state), createText(trace.diagnosis),

@@ -2,12 +2,15 @@
 import { encodeParameters, sendRequest } from "./api.js";
 import { createElement } from "./dom.js";
 import { createBadge, createButton, createCallLink, createCard, createLink, createNote, createTable, createText } from "./elements.js";
-import { formatAge, formatError } from "./format.js";
+import { formatAge, formatError, shortenText } from "./format.js";
+import { createPurgeButton } from "./purge.js";
 import { RedriveSelection } from "./redrive.js";
 import { Source } from "./source.js";
 
 const pageSize = 25;
 const maxScanNs = 1e9;
+// The link of a label leads to a list whose filter has all of it.
+const maxLabelLength = 60;
 // A key in base64 can end with "=", which does not make it a label.
 const labelPattern = /^[^=]+=[^=]/;
 const openStates = ["pending", "running", "in_doubt"];
@@ -63,40 +66,47 @@ async function loadPage(route, cursors = []) {
 }
 
 export function createCallsView(route) {
-  // The cursors at which each page after the first starts, up to the current one.
-  const pageCursors = [];
-  const selection = new RedriveSelection();
+  // The entry of the browser's history keeps both for Back and a reload. pageCursors has the start of each page after the first, up to the current one.
+  const { pageCursors = [], selectedCalls = [] } = history.state ?? {};
+  const { hash } = location;
+  // A re-drive can end after the operator has left the list.
+  const saveState = () => location.hash === hash && history.replaceState({ pageCursors, selectedCalls: selection.calls }, "");
+  const selection = new RedriveSelection(selectedCalls, saveState);
   let reloadCount = 0;
   const source = new Source(async () => {
-    const listing = { pageIndex: pageCursors.length, reloadCount, ...await loadPage(route, pageCursors.at(-1)) };
+    const listing = { pageIndex: pageCursors.length, reloadCount, loadedAt: Date.now(), ...await loadPage(route, pageCursors.at(-1)) };
     // The rows must not move while the operator selects among them.
-    const isSelecting = !selection.isEmpty || document.querySelector("[data-key=Results]:hover .selection");
-    if (isSelecting && source.value?.reloadCount === reloadCount) return { ...source.value, isPaused: true };
-    selection.clear();
-    return listing;
+    const isSelecting = source.value?.reloadCount === reloadCount &&
+      (selection.includesAny(source.value.records) || document.querySelector("[data-key=Results]:hover .selection"));
+    return isSelecting ? { ...source.value, isPaused: true } : listing;
   });
   const reload = () => {
     reloadCount++;
-    selection.clear();
     source.reload();
   };
   const contradiction = explainContradiction(completeRoute(route));
   const createPageButton = (label, listing, ...nextCursors) => createButton(label, () => {
     pageCursors.splice(nextCursors.length > 0 ? listing.pageIndex : listing.pageIndex - 1, Infinity, ...nextCursors);
+    saveState();
     reload();
   });
   const renderListing = (listing) => createCard(
     [
       "Results",
       createElement("span", { class: "muted" }, `page ${listing.pageIndex + 1}, ${buildFilter(route).newest_first ? "newest" : "oldest"} first`),
-      listing.isPaused && createElement("span", { class: "muted" }, "paused while you select"),
       listing.pageIndex > 0 && createPageButton("Previous", listing),
       listing.truncated && createPageButton("Next", listing, listing.cursors),
     ],
     contradiction && createNote(contradiction),
-    selection.createButtons(listing.records, reload),
-    createRecordTable(listing, selection));
-  const render = () => [createElement("h1", {}, "Calls"), createFilterForm(completeRoute(route)), source.render(renderListing)];
+    selection.createCodeButtons(listing.records),
+    createRecordTable(listing, selection),
+    selection.createActionBar(listing.records, listing.isPaused && `The list is paused, and ${formatAge(listing.loadedAt)} old.`, reload));
+  const render = () => [
+    createElement("h1", {}, "Calls", route.label && createElement("span", { class: "actions" },
+      createPurgeButton("Purge label", `the calls with ${shortenText(route.label, maxLabelLength)}`, { labels: buildFilter(route).labels }, reload))),
+    createFilterForm(completeRoute(route)),
+    source.render(renderListing),
+  ];
   return { sources: [source], render };
 }
 
@@ -125,7 +135,7 @@ function createFilterForm(route) {
 }
 
 export const createLabelLinks = (labels) => Object.entries(labels).map((entry) => entry.join("="))
-  .map((label) => [createLink({ view: "calls", state: "all", label }, label), " "]);
+  .map((label) => [createLink({ view: "calls", state: "all", label }, shortenText(label, maxLabelLength), "label"), " "]);
 
 // selection is a RedriveSelection, or undefined.
 export function createRecordTable({ records, truncated, failures }, selection) {

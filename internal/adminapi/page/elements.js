@@ -1,6 +1,6 @@
 import { encodeParameters } from "./api.js";
 import { createElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, shortenText } from "./format.js";
 
 const maxTextLength = 280;
 
@@ -34,7 +34,7 @@ export function createText(text) {
   if (!text) return undefined;
   if (text.length <= maxTextLength) return createElement("span", { class: "text" }, text);
   return createElement("details", { class: "text" },
-    createElement("summary", {}, `${text.slice(0, maxTextLength)}…`), createElement("pre", {}, text));
+    createElement("summary", {}, shortenText(text, maxTextLength)), createElement("pre", {}, text));
 }
 
 // columns maps each heading to a function from a row to its cell. getKey identifies a row across refreshes.

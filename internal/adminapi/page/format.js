@@ -1,4 +1,6 @@
 export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const shortenText = (text, maxLength) => (text.length > maxLength ? `${text.slice(0, maxLength).toWellFormed()}…` : text);
 export const formatError = (error) => error && [error.code, error.message].filter(Boolean).join(": ");
 export const formatAge = (time) => time && formatDuration(Math.max(0, Date.now() - new Date(time)));
 export const formatTime = (time) => time && new Date(time).toISOString().replace("T", " ").replace("Z", " UTC");

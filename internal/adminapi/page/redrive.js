@@ -2,51 +2,88 @@ import { sendRequest } from "./api.js";
 import { confirmChange } from "./dialog.js";
 import { createElement, requestRedraw } from "./dom.js";
 import { createButton, createCallLink, createText } from "./elements.js";
+import { formatQuantity } from "./format.js";
 
 const maxCodeButtons = 4;
+const maxListedIds = 5;
+const maxRequestCalls = 500;
 
-// The calls of a list that the operator has chosen to re-drive. It starts empty, since a failure can be the right outcome.
+// In the order in which the result lists them.
+const outcomeTexts = {
+  unknown: { total: "without a known outcome", line: " has no known outcome; try again: " },
+  refused: { total: "refused", line: " was refused: " },
+  already_redriven: { total: "already re-driven", line: " was already re-driven as " },
+  redriven: { total: "re-driven", line: " is re-driven as " },
+};
+
+// The calls of a list, on any of its pages, that the operator has chosen to re-drive. It starts empty, since a failure can be the right outcome.
 export class RedriveSelection {
-  #ids = new Set();
+  #calls;
+  #onChange;
 
-  clear() {
-    this.#ids.clear();
+  // calls is an earlier value of the property with that name.
+  constructor(calls, onChange) {
+    this.#calls = new Map(calls.map((call) => [call.call_id, call]));
+    this.#onChange = onChange;
   }
 
-  get isEmpty() {
-    return this.#ids.size === 0;
+  get calls() {
+    return [...this.#calls.values()];
   }
 
-  createCheckbox({ call_id, redrivable }) {
-    const onclick = ({ target }) => {
-      this.#ids[target.checked ? "add" : "delete"](call_id);
-      requestRedraw();
-    };
-    return redrivable && createElement("input", { type: "checkbox", "aria-label": `Select call ${call_id}`, checked: this.#ids.has(call_id), onclick });
+  includesAny(records) {
+    return records.some((record) => this.#calls.has(record.call_id));
   }
 
-  // Returns a button that selects the calls of each error code, and one that re-drives the selected ones among records.
-  // That one comes last in a row of their own, so that it moves nothing when it appears.
-  createButtons(records, reload) {
+  #setSelected(records, isSelected) {
+    for (const { call_id, instance, method, error, redrivable } of records) {
+      if (isSelected) this.#calls.set(call_id, { call_id, instance, method, error: { code: error?.code }, redrivable });
+      else this.#calls.delete(call_id);
+    }
+    this.#onChange();
+    requestRedraw();
+  }
+
+  createCheckbox(record) {
+    return record.redrivable && createElement("input", {
+      type: "checkbox", "aria-label": `Select call ${record.call_id}`, checked: this.#calls.has(record.call_id),
+      onclick: ({ target }) => this.#setSelected([record], target.checked),
+    });
+  }
+
+  // Returns a button that selects the calls of each error code among records.
+  createCodeButtons(records) {
     const callsByCode = Map.groupBy(records.filter((record) => record.redrivable), (call) => call.error?.code);
-    return callsByCode.size > 0 && createElement("div", { class: "selection", "data-key": "selection" },
-      [...callsByCode].slice(0, maxCodeButtons).map(([code, calls]) => createButton(`Select ${calls.length} with ${code}`, () => {
-        for (const call of calls) this.#ids.add(call.call_id);
-        requestRedraw();
-      })),
-      createRedriveButton(records.filter((record) => this.#ids.has(record.call_id)), reload, "accent"));
+    return callsByCode.size > 0 && createElement("div", { class: "selection", "data-key": "selection" }, [...callsByCode].slice(0, maxCodeButtons)
+      .map(([code, calls]) => createButton(`Select ${calls.length} with ${code}`, () => this.#setSelected(calls, true))));
+  }
+
+  // Returns a bar at the lower edge of the window, with status and the actions. Its height is fixed, so that no row moves when they change.
+  createActionBar(records, status, reload) {
+    const { calls } = this;
+    const clearSelection = () => this.#setSelected(calls, false);
+    return (calls.length > 0 || records.some((record) => record.redrivable)) && createElement("div", { class: "action-bar", "data-key": "actions" },
+      createElement("span", { class: "muted", role: "status" }, status || (calls.length === 0 && "Select failed calls to re-drive them.")),
+      calls.length > 0 && createButton("Clear", clearSelection),
+      createRedriveButton(calls, () => {
+        clearSelection();
+        reload();
+      }, "accent"));
   }
 }
+
+const formatCallIds = (calls) =>
+  calls.slice(0, maxListedIds).map((call) => call.call_id).join(", ") + (calls.length > maxListedIds ? ` and ${calls.length - maxListedIds} more` : "");
 
 // Returns a button for those of records that can be re-driven, if there are any. reload is called afterwards.
 export function createRedriveButton(records, reload, tone) {
   const calls = records.filter((record) => record?.redrivable);
-  const subject = calls.length === 1 ? "1 call" : `${calls.length} calls`;
+  const subject = formatQuantity(calls.length, "call");
   return calls.length > 0 && createButton(`Re-drive ${subject}`, () => confirmChange({
     title: `Re-drive ${subject}?`,
     consequences: [
       ...[...Map.groupBy(calls, (call) => `${call.method}, failed with ${call.error?.code}`)]
-        .map(([kind, group]) => `${group.length} of ${kind}: ${group.map((call) => call.call_id).join(", ")}.`),
+        .map(([kind, group]) => `${group.length} of ${kind}: ${formatCallIds(group)}.`),
       "Each is made again as a new call with the same request.",
       "A long handler keeps the steps and children whose effect still stands.",
       "A failed call stays failed, and is re-driven at most once.",
@@ -55,20 +92,32 @@ export function createRedriveButton(records, reload, tone) {
     apply: async () => {
       const results = await Promise.all([...Map.groupBy(calls, (call) => call.instance)].map(redriveOnInstance));
       reload();
-      const isComplete = results.flat().every((result) => result.new_call_id);
-      return { tone: isComplete ? "good" : "warning", content: createElement("ul", {}, results.flat().map(createOutcome)) };
+      return describeResults(results.flat());
     },
   }), tone);
 }
 
-// The failure of one instance must not hide the outcomes at the others.
-function redriveOnInstance([instance, calls]) {
-  const call_ids = calls.map((call) => call.call_id);
-  return sendRequest("redrive", { instance }, { call_ids }).catch((error) => call_ids.map((call_id) => ({ call_id, reason: error.message })));
+// The failure of one request must not hide the outcomes of the others.
+async function redriveOnInstance([instance, calls]) {
+  const results = [];
+  for (let start = 0; start < calls.length; start += maxRequestCalls) {
+    const call_ids = calls.slice(start, start + maxRequestCalls).map((call) => call.call_id);
+    results.push(...await sendRequest("redrive", { instance }, { call_ids })
+      .catch((error) => call_ids.map((call_id) => ({ call_id, reason: error.message }))));
+  }
+  return results;
 }
 
-function createOutcome({ call_id, new_call_id, outcome, reason }) {
-  const text = { redriven: " is re-driven as ", already_redriven: " was already re-driven as ", refused: " was refused: " }[outcome];
-  return createElement("li", {}, createCallLink(call_id),
-    text ?? " has no known outcome; try again: ", createCallLink(new_call_id), createText(reason));
+// The counts come first, and then the calls that need attention.
+function describeResults(results) {
+  const resultsByOutcome = Object.groupBy(results, ({ outcome }) => (outcome in outcomeTexts ? outcome : "unknown"));
+  const groups = Object.entries(outcomeTexts).map(([outcome, texts]) => ({ ...texts, results: resultsByOutcome[outcome] })).filter((group) => group.results);
+  return {
+    tone: results.every((result) => result.new_call_id) ? "good" : "warning",
+    content: [
+      createElement("strong", {}, groups.toReversed().map((group) => `${group.results.length} ${group.total}`).join(", ")),
+      createElement("ul", {}, groups.map((group) => group.results.map(({ call_id, new_call_id, reason }) =>
+        createElement("li", {}, createCallLink(call_id), group.line, createCallLink(new_call_id), createText(reason))))),
+    ],
+  };
 }
