@@ -33,6 +33,8 @@ func (s *Shipper) superviseBase() error {
 	if pending == nil {
 		if s.running.Err() == nil && s.isBaseDue() {
 			s.startBase()
+		} else if s.isMarkerDue() {
+			_ = s.source.CommitMarker(s.running) // The next pass repeats it.
 		}
 		return nil
 	}
@@ -52,14 +54,28 @@ func (s *Shipper) superviseBase() error {
 	return nil
 }
 
+// getBaseAge requires a base. After a step of the clock, that can seem to be from the future.
+func (s *Shipper) getBaseAge() (age time.Duration, isExpired bool) {
+	options := &s.archiver.options
+	age = time.Duration(options.Scheduler.Now().Wall - s.chain.base.time).Abs()
+	return age, age >= min(maxBaseInterval, options.Limits.Retention/2)
+}
+
+func (s *Shipper) isMarkerDue() bool {
+	if s.source.CommitMarker == nil || s.chain.base == nil || s.running.Err() != nil {
+		return false
+	}
+	_, isExpired := s.getBaseAge()
+	return isExpired
+}
+
 func (s *Shipper) isBaseDue() bool {
 	c, options := s.chain, &s.archiver.options
 	if c.base == nil || c.base.end >= c.completeIndex {
 		return c.base == nil
 	}
-	// After a step of the clock, the base can seem to be from the future.
-	age := time.Duration(options.Scheduler.Now().Wall - c.base.time).Abs()
-	if age >= min(maxBaseInterval, options.Limits.Retention/2) {
+	age, isExpired := s.getBaseAge()
+	if isExpired {
 		return true
 	}
 	if age < options.Limits.MinBaseInterval || c.replayBytes < options.Limits.MinReplayBytes {

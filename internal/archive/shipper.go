@@ -36,6 +36,9 @@ type Source struct {
 	IsActive func() bool
 	// ReadGeneration returns the generation of the active instance.
 	ReadGeneration func(context.Context) (uint16, error)
+	// CommitMarker, unless nil, commits without an application. An idle instance then gets further bases, so that the retention deletes
+	// the objects with content that the instance has deleted. Its latest base and the segments after that can still have such content.
+	CommitMarker func(context.Context) error
 }
 
 // Shipper archives one instance while this node runs it. One task owns its fields, except where noted, and starts further ones for a base

@@ -34,7 +34,7 @@ func (n *Node) startShipper(started *instance) {
 		return
 	}
 	opened := started.engine
-	started.shipper = n.archiver.StartShipper(archive.Source{
+	source := archive.Source{
 		Instance: started.name, ServiceID: n.getLock().ID.String(), Cursor: started.writer.OpenCursor(), IsActive: opened.IsActive,
 		ReadGeneration: func(ctx context.Context) (uint16, error) {
 			generation := new(uint16) // The function can outlast a Read whose context has ended.
@@ -43,7 +43,11 @@ func (n *Node) startShipper(started *instance) {
 			}
 			return *generation, nil
 		},
-	})
+	}
+	if n.options.Limits.Replication.ErasureInterval > 0 {
+		source.CommitMarker = func(ctx context.Context) error { return opened.Apply(ctx, (*protocol.Machine).CommitMarker) }
+	}
+	started.shipper = n.archiver.StartShipper(source)
 }
 
 // getArchiveStats returns nil unless the node archives the instance.

@@ -22,3 +22,12 @@ func (m *Machine) BeginPurge() error {
 
 // IsInMemory reports whether the machine has the record id, and so could save it again or send its result.
 func (m *Machine) IsInMemory(id base.RecordID) bool { return m.calls[id] != nil || m.runs[id] != nil }
+
+// CommitMarker makes the transaction commit, although only the instance's position changes. It implements archive.Source.CommitMarker.
+func (m *Machine) CommitMarker() error {
+	err := m.CheckActive()
+	if err == nil {
+		m.forceCommit()
+	}
+	return err
+}

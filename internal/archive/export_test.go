@@ -1,0 +1,4 @@
+package archive
+
+// OpenObject lets a test search the content of an object.
+var OpenObject = openObject
