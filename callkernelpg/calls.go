@@ -81,7 +81,7 @@ func Call[Req, Resp any](
 		string(id), store.service, method.String(), payload, encoder.Buffer(), len(payload)+len(encoder.Buffer())); err != nil {
 		return "", fmt.Errorf("add a call of %s to the transaction: %w", method, err)
 	}
-	store.outboxWritten.notify()
+	store.outboxWritten.Notify()
 	return id, nil
 }
 
@@ -111,7 +111,7 @@ func Cancel(ctx context.Context, store *Store, tx Tx, id ID) error {
 	case !found:
 		return newUnknownCallError(id)
 	}
-	store.outboxWritten.notify()
+	store.outboxWritten.Notify()
 	return nil
 }
 
@@ -199,7 +199,7 @@ func GetResult[Req, Resp any](
 // continues through an outage of PostgreSQL. ctx ends the wait, not the call.
 func Wait[Req, Resp any](ctx context.Context, store *Store, method *callkernel.Method[Req, Resp], id ID) (response Resp, _ error) {
 	for delay, errorCount := minPollInterval, 0; ; delay = min(delay+delay/2, store.options.PollInterval) {
-		readCtx, cancel := context.WithTimeout(ctx, statementTimeout)
+		readCtx, cancel := store.scheduler.withTimeout(ctx, statementTimeout)
 		call, err := store.readCall(readCtx, store.db, method.String(), id, false)
 		cancel()
 		switch {
@@ -218,7 +218,7 @@ func Wait[Req, Resp any](ctx context.Context, store *Store, method *callkernel.M
 		default:
 			errorCount = 0
 		}
-		if waitForSignal(ctx, nil, delay); ctx.Err() != nil {
+		if store.scheduler.sleep(ctx, delay); ctx.Err() != nil {
 			return response, ctx.Err()
 		}
 	}

@@ -88,7 +88,7 @@ func (a *Attachment) checkResponseSize(response []byte) error {
 // settleAttempt follows a transaction with the error cause. It returns the response if that or another one with t has committed after all.
 func (a *Attachment) settleAttempt(ctx context.Context, t ticket, cause error) ([]byte, error) {
 	// An attempt that has timed out frees its ticket too, so that the run can be terminated.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statementTimeout)
+	ctx, cancel := a.store.scheduler.withTimeout(context.WithoutCancel(ctx), statementTimeout)
 	defer cancel()
 	response, isCommitted, err := a.store.settleTicket(ctx, t)
 	switch {

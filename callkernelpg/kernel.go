@@ -35,7 +35,7 @@ type Attachment struct {
 	// hooks has each method that was passed to Relay, with nil if it has no hook. It does not change once the kernel has started.
 	hooks map[string]resultHook
 	// resultAdded wakes the delivery of results.
-	resultAdded signal
+	resultAdded base.Signal
 }
 
 // Attach prepares k, in NodeConfig.Setup or before [callkernel.Kernel.Start], without a request to PostgreSQL. Call it on every instance
@@ -57,8 +57,10 @@ func (s *Store) Attach(ctx context.Context, k *callkernel.Kernel) (*Attachment, 
 	if !runtime.SetTerminationGuard(refuseTermination) {
 		return nil, base.Errorf(base.CodeInvalidArgument, "the kernel already has a Store; call Store.Attach once, and keep its result")
 	}
-	a := &Attachment{store: s, kernel: k, runtime: runtime, logger: runtime.GetLogger(), hooks: map[string]resultHook{}, resultAdded: newSignal()}
-	go a.runTasks()
+	a := &Attachment{
+		store: s, kernel: k, runtime: runtime, logger: runtime.GetLogger(), hooks: map[string]resultHook{}, resultAdded: s.scheduler.NewSignal(),
+	}
+	s.scheduler.Go(a.runTasks)
 	return a, nil
 }
 
@@ -66,33 +68,31 @@ func (s *Store) Attach(ctx context.Context, k *callkernel.Kernel) (*Attachment, 
 func (a *Attachment) runTasks() {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	s := a.store.scheduler
 	for !a.runtime.IsSetUp() {
-		select {
-		case <-a.kernel.Done():
+		if s.waitUntilClosed(a.kernel.Done(), 5*time.Millisecond) {
 			return
-		case <-time.After(5 * time.Millisecond):
 		}
 	}
 	if a.runtime.IsScheduleOwner() {
-		go a.repeatTask(ctx, "relay the calls", (&relay{Attachment: a}).runRound)
-		go a.repeatTask(ctx, "deliver the results", (&delivery{Attachment: a}).runRound)
-		go a.repeatTask(ctx, "delete the expired calls", a.pruneCalls)
-		<-a.kernel.Done()
+		s.Go(func() { a.repeatTask(ctx, "relay the calls", (&relay{Attachment: a}).runRound) })
+		s.Go(func() { a.repeatTask(ctx, "deliver the results", (&delivery{Attachment: a}).runRound) })
+		s.Go(func() { a.repeatTask(ctx, "delete the expired calls", a.pruneCalls) })
+		s.waitUntilClosed(a.kernel.Done(), 0)
 	}
 }
 
 // repeatTask calls runRound until ctx ends, with a backoff after errors.
 func (a *Attachment) repeatTask(ctx context.Context, task string, runRound func(context.Context) error) {
-	var warnedAt time.Time
+	var warnings warningLimit
 	for delay := minRetryDelay; ctx.Err() == nil; {
 		err := runRound(ctx)
 		if err == nil {
 			delay = minRetryDelay
 			continue
 		}
-		if waitForSignal(ctx, nil, delay); ctx.Err() == nil && time.Since(warnedAt) >= warningInterval {
+		if a.store.scheduler.sleep(ctx, delay); ctx.Err() == nil && warnings.admitWarning(a.store.scheduler) {
 			a.logger.Warn("callkernelpg has failed to "+task+", and keeps trying", "error", err)
-			warnedAt = time.Now()
 		}
 		delay = min(2*delay, maxRetryDelay)
 	}

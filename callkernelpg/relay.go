@@ -71,8 +71,8 @@ func (r *relay) waitForOutbox(ctx context.Context) (stored cursor, _ error) {
 		if err != nil || hasRows || stored != r.committed {
 			return stored, err
 		}
-		if waitForSignal(ctx, r.store.outboxWritten, delay) {
-			waitForSignal(ctx, nil, minPollInterval)
+		if r.store.scheduler.waitForSignal(ctx, r.store.outboxWritten, delay) {
+			r.store.scheduler.sleep(ctx, minPollInterval)
 			delay = minPollInterval / 2
 		}
 	}
@@ -92,7 +92,7 @@ func (r *relay) formBatch(ctx context.Context) (isFormed bool, _ error) {
 }
 
 func (r *relay) readBatch(ctx context.Context, formed cursor) (entries []outboxEntry, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+	ctx, cancel := r.store.scheduler.withTimeout(ctx, statementTimeout)
 	defer cancel()
 	// OFFSET 0 keeps the planner from a join by a scan, which the statistics of a table that is usually empty can suggest.
 	err := queryRows(ctx, r.store.db, func(rows *sql.Rows) error {

@@ -6,12 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 )
@@ -94,7 +94,7 @@ func (a *Attachment) addResult(ctx context.Context, tx *callkernel.Tx, result pe
 	if err == nil {
 		_, err = tx.ExecContext(ctx, `INSERT INTO callkernelpg_results (content) VALUES (?)`, content)
 	}
-	a.resultAdded.notify() // The delivery reads in an Update, which follows tx.
+	a.resultAdded.Notify() // The delivery reads in an Update, which follows tx.
 	return err
 }
 
@@ -103,24 +103,24 @@ type delivery struct {
 	*Attachment
 	// attempted has the results whose delivery the kernel has yet to record.
 	attempted []*pendingResult
-	warnedAt  time.Time
+	warnings  warningLimit
 }
 
 func (d *delivery) runRound(ctx context.Context) error {
 	if err := d.store.waitUntilReachable(ctx); err != nil {
 		return err
 	}
-	attempted := d.attempted
+	attempted, s := d.attempted, d.store.scheduler
 	d.attempted = nil // After a commit with an unknown outcome, their positions may belong to other results.
 	var due []*pendingResult
 	var nextRetryAt sql.NullInt64
 	if err := d.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		for _, result := range attempted {
-			if err := result.recordDelivery(ctx, tx); err != nil {
+			if err := result.recordDelivery(ctx, tx, s.getTime()); err != nil {
 				return err
 			}
 		}
-		if due, err = listDueResults(ctx, tx); err != nil {
+		if due, err = listDueResults(ctx, tx, s.getTime()); err != nil {
 			return err
 		}
 		return tx.QueryRowContext(ctx, `SELECT min(retry_at) FROM callkernelpg_results`).Scan(&nextRetryAt)
@@ -132,16 +132,15 @@ func (d *delivery) runRound(ctx context.Context) error {
 		d.deliverResults(ctx, due)
 		d.attempted = due
 	case nextRetryAt.Valid:
-		waitForSignal(ctx, d.resultAdded, min(maxHookDelay, time.Until(time.UnixMilli(nextRetryAt.Int64))))
+		s.waitForSignal(ctx, d.resultAdded, min(maxHookDelay, time.UnixMilli(nextRetryAt.Int64).Sub(s.getTime())))
 	default:
-		waitForSignal(ctx, d.resultAdded, maxHookDelay)
+		s.waitForSignal(ctx, d.resultAdded, maxHookDelay)
 	}
 	return nil
 }
 
 // listDueResults also returns a result whose retry is too far ahead, as after a step of the clock.
-func listDueResults(ctx context.Context, tx *callkernel.Tx) (results []*pendingResult, _ error) {
-	now := time.Now()
+func listDueResults(ctx context.Context, tx *callkernel.Tx, now time.Time) (results []*pendingResult, _ error) {
 	rows, err := tx.QueryContext(ctx, `SELECT position, failure_count, content FROM callkernelpg_results WHERE retry_at BETWEEN 1 AND ?1
 		UNION ALL SELECT position, failure_count, content FROM callkernelpg_results WHERE retry_at > ?2 LIMIT ?3 / 10`,
 		now.UnixMilli(), now.Add(2*maxHookDelay).UnixMilli(), maxBatchRows)
@@ -174,9 +173,9 @@ func appendResults(results []*pendingResult, rows *sql.Rows) ([]*pendingResult, 
 	return results, rows.Err()
 }
 
-func (r *pendingResult) recordDelivery(ctx context.Context, tx *callkernel.Tx) error {
+func (r *pendingResult) recordDelivery(ctx context.Context, tx *callkernel.Tx, now time.Time) error {
 	if r.err != nil {
-		retryAt := time.Now().Add(min(minRetryDelay<<min(r.failureCount, 16), maxHookDelay))
+		retryAt := now.Add(min(minRetryDelay<<min(r.failureCount, 16), maxHookDelay))
 		_, err := tx.ExecContext(ctx, `UPDATE callkernelpg_results SET failure_count = failure_count + 1, retry_at = ? WHERE position = ?`,
 			retryAt.UnixMilli(), r.position)
 		return err
@@ -193,8 +192,7 @@ func (r *pendingResult) recordDelivery(ctx context.Context, tx *callkernel.Tx) e
 
 // deliverResults sets the err of each. Those without a hook share one statement.
 func (d *delivery) deliverResults(ctx context.Context, results []*pendingResult) {
-	var group errgroup.Group
-	group.SetLimit(d.store.options.MaxTransactions)
+	var deliveries []func()
 	var shared []*pendingResult
 	for _, result := range results {
 		switch hook, isRelayed := d.hooks[result.Method]; {
@@ -203,28 +201,33 @@ func (d *delivery) deliverResults(ctx context.Context, results []*pendingResult)
 		case hook == nil && result.Ticket == nil && result.failureCount == 0:
 			shared = append(shared, result)
 		default:
-			group.Go(func() error {
-				result.err = d.deliverInTransaction(ctx, result, hook)
-				return nil
-			})
+			deliveries = append(deliveries, func() { result.err = d.deliverInTransaction(ctx, result, hook) })
 		}
 	}
 	if len(shared) > 0 {
-		_, err := d.store.runStatement(ctx, []any{new(int)}, `WITH finished AS (`+finishCalls+` RETURNING 1) SELECT count(*) FROM finished`,
-			encodeResults(shared...), d.store.formatIdleTimeout())
-		for _, result := range shared {
-			result.err = err
-		}
+		deliveries = slices.Insert(deliveries, 0, func() { d.deliverInOneStatement(ctx, shared) })
 	}
-	_ = group.Wait() // Each result has its own error.
+	// No delivery is skipped once ctx has ended, since each has to set its error.
+	_ = archive.RunForEach(context.WithoutCancel(ctx), d.store.scheduler, len(deliveries), d.store.options.MaxTransactions,
+		func(_ context.Context, index int) error {
+			deliveries[index]()
+			return nil
+		})
 	for _, result := range results {
 		if result.err == nil || ctx.Err() != nil {
 			continue
 		}
-		if d.store.mayBeUnreachable.Store(true); time.Since(d.warnedAt) >= warningInterval {
+		if d.store.mayBeUnreachable.Store(true); d.warnings.admitWarning(d.store.scheduler) {
 			d.logger.Warn("a result was not written to PostgreSQL, and is retried", "method", result.Method, "id", result.ID, "error", result.err)
-			d.warnedAt = time.Now()
 		}
+	}
+}
+
+func (d *delivery) deliverInOneStatement(ctx context.Context, results []*pendingResult) {
+	_, err := d.store.runStatement(ctx, []any{new(int)}, `WITH finished AS (`+finishCalls+` RETURNING 1) SELECT count(*) FROM finished`,
+		encodeResults(results...), d.store.formatIdleTimeout())
+	for _, result := range results {
+		result.err = err
 	}
 }
 
@@ -244,7 +247,7 @@ func encodeResults(results ...*pendingResult) string {
 
 // deliverInTransaction returns nil also if an earlier delivery has committed. hook may be nil.
 func (d *delivery) deliverInTransaction(ctx context.Context, result *pendingResult, hook resultHook) error {
-	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
+	ctx, cancel := d.store.scheduler.withTimeout(ctx, hookTimeout)
 	defer cancel()
 	err := d.store.runTransaction(ctx, func(tx *sql.Tx) (err error) {
 		call, isNew := result.storedCall, true
@@ -294,7 +297,7 @@ func (a *Attachment) pruneCalls(ctx context.Context) error {
 		return err
 	}
 	if deletedCount < maxPrunedRows {
-		waitForSignal(ctx, nil, min(pruneInterval, retention))
+		a.store.scheduler.sleep(ctx, min(pruneInterval, retention))
 	}
 	return nil
 }

@@ -61,9 +61,10 @@ type Store struct {
 	db           *sql.DB
 	service      string
 	options      Options
+	scheduler    scheduler
 	transactions *semaphore.Weighted
 	// outboxWritten tells a relay in this process that a commit will probably follow.
-	outboxWritten signal
+	outboxWritten base.Signal
 	// mayBeUnreachable is set from a failed statement until a successful ping.
 	mayBeUnreachable atomic.Bool
 }
@@ -83,8 +84,9 @@ func Open(ctx context.Context, db *sql.DB, service string, options Options) (*St
 	options.MaxTransactions, options.IdleTimeout = cmp.Or(options.MaxTransactions, 16), cmp.Or(options.IdleTimeout, 10*time.Second)
 	options.PollInterval, options.Retention = cmp.Or(options.PollInterval, 50*time.Millisecond), cmp.Or(options.Retention, 24*time.Hour)
 	s := &Store{
-		db: db, service: service, options: options, transactions: semaphore.NewWeighted(int64(options.MaxTransactions)), outboxWritten: newSignal(),
+		db: db, service: service, options: options, transactions: semaphore.NewWeighted(int64(options.MaxTransactions)), scheduler: newScheduler(ctx),
 	}
+	s.outboxWritten = s.scheduler.NewSignal()
 	if err := s.createTables(ctx); err != nil {
 		return nil, fmt.Errorf("open the tables of callkernelpg in PostgreSQL: %w", err)
 	}
@@ -181,7 +183,7 @@ func queryRow(ctx context.Context, querier Querier, targets []any, query string,
 
 // runStatement is queryRow in a transaction of its own. That holds no lock while the server waits for this process.
 func (s *Store) runStatement(ctx context.Context, targets []any, query string, args ...any) (found bool, err error) {
-	statementCtx, cancel := context.WithTimeout(ctx, statementTimeout)
+	statementCtx, cancel := s.scheduler.withTimeout(ctx, statementTimeout)
 	defer cancel()
 	if found, err = queryRow(statementCtx, s.db, targets, query, args...); err != nil && ctx.Err() == nil {
 		s.mayBeUnreachable.Store(true)
@@ -192,36 +194,13 @@ func (s *Store) runStatement(ctx context.Context, targets []any, query string, a
 // waitUntilReachable returns at once unless a statement has failed. It fails only once ctx has ended.
 func (s *Store) waitUntilReachable(ctx context.Context) error {
 	for delay := minRetryDelay; s.mayBeUnreachable.Load(); delay = min(2*delay, maxRetryDelay) {
-		pingCtx, cancel := context.WithTimeout(ctx, statementTimeout)
+		pingCtx, cancel := s.scheduler.withTimeout(ctx, statementTimeout)
 		err := s.db.PingContext(pingCtx)
 		if cancel(); err == nil {
 			s.mayBeUnreachable.Store(false)
-		} else if waitForSignal(ctx, nil, delay); ctx.Err() != nil {
+		} else if s.scheduler.sleep(ctx, delay); ctx.Err() != nil {
 			return fmt.Errorf("%w while PostgreSQL was unreachable: %s", context.Cause(ctx), err.Error())
 		}
 	}
 	return nil
-}
-
-// signal keeps one notification until a goroutine waits for it.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// waitForSignal returns false after timeout, or once ctx has ended. s may be nil.
-func waitForSignal(ctx context.Context, s signal, timeout time.Duration) (isNotified bool) {
-	select {
-	case <-s:
-		return true
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return false
 }

@@ -43,3 +43,6 @@ func (k *Kernel) GetLimits() *base.Limits { return &k.Node.options.Limits }
 
 // GetLogger returns the node's logger with the name of the instance.
 func (k *Kernel) GetLogger() *slog.Logger { return k.Node.logger.With("instance", k.Self.Name) }
+
+// GetScheduler returns the scheduler of the kernel's tasks.
+func (k *Kernel) GetScheduler() base.Scheduler { return k.Node.scheduler }
