@@ -68,49 +68,53 @@ func TestHotInstanceUsesTheLimitAndOtherCallsStartWithinASecond(t *testing.T) {
 
 // One tenant has a backlog for both methods of a shared limit on all instances, and tenants with one call each wait at one of them.
 func TestBacklogGetsOneTurnUnderASharedLimit(t *testing.T) {
-	const tenantCount = 20
 	for _, hasCrashes := range []bool{false, true} {
 		t.Run(fmt.Sprint("crashes=", hasCrashes), func(t *testing.T) {
 			callkerneltest.Run(t, callkerneltest.Options{Seeds: 2, NoFaults: true}, func(t testing.TB, sim *callkerneltest.Simulation) {
-				var hotStarts []string
-				service := sim.AddService(callkernel.Service{Name: "texts", Instances: 6, Keyed: true}, 3, func(_ context.Context, k *callkernel.Kernel) error {
-					for _, method := range []*callkernel.Method[string, int]{sendText, sendPicture} {
-						method.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, text string) (int, error) {
-							if text != "bulk" {
-								hotStarts = append(hotStarts, text)
-							}
-							return 0, nil
-						}, callkernel.WithSharedRateLimit("provider", 20, 10*time.Second))
-					}
-					return nil
-				})
-				sim.Start()
-				submitCall := func(method *callkernel.Method[string, int], id, text, routingKey, tenant string) {
-					require.NoError(t, service.RunClient(func(ctx context.Context, node *callkernel.Node) error {
-						_, err := method.Submit(ctx, node, id, text, callkernel.WithRoutingKey(routingKey), callkernel.WithFairnessKey(tenant))
-						return err
-					}))
-				}
-				for index := range 200 {
-					method := []*callkernel.Method[string, int]{sendText, sendPicture}[index%2]
-					submitCall(method, fmt.Sprint("spread-", index), "bulk", fmt.Sprint(index), "bulk")
-					if index < 2*tenantCount {
-						submitCall(method, fmt.Sprint("hot-", index), "hot bulk", "hot", "bulk")
-					}
-				}
-				for index := range tenantCount {
-					submitCall(sendText, fmt.Sprint(index), fmt.Sprint("tenant ", index), "hot", fmt.Sprint(index))
-				}
-				hotStarts = nil
-				for step := 0; !slices.Contains(hotStarts, fmt.Sprint("tenant ", tenantCount-1)); step++ {
-					require.Less(t, step, 45, "the last tenant has not started; the share of their instance alone would take 70 s")
-					if sim.Sleep(time.Second); hasCrashes && step%5 == 0 {
-						service.ListNodes()[step%3].Crash()
-					}
-				}
-				earlierStarts := hotStarts[:slices.Index(hotStarts, fmt.Sprint("tenant ", tenantCount-1))]
-				require.LessOrEqual(t, len(earlierStarts), tenantCount, "the backlog has more than one turn: %q", earlierStarts)
+				checkTurnsUnderSharedLimit(t, sim, hasCrashes)
 			})
 		})
 	}
+}
+
+func checkTurnsUnderSharedLimit(t testing.TB, sim *callkerneltest.Simulation, hasCrashes bool) {
+	const tenantCount = 20
+	var hotStarts []string
+	service := sim.AddService(callkernel.Service{Name: "texts", Instances: 6, Keyed: true}, 3, func(_ context.Context, k *callkernel.Kernel) error {
+		for _, method := range []*callkernel.Method[string, int]{sendText, sendPicture} {
+			method.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, text string) (int, error) {
+				if text != "bulk" {
+					hotStarts = append(hotStarts, text)
+				}
+				return 0, nil
+			}, callkernel.WithSharedRateLimit("provider", 20, 10*time.Second))
+		}
+		return nil
+	})
+	sim.Start()
+	submitCall := func(method *callkernel.Method[string, int], id, text, routingKey, tenant string) {
+		require.NoError(t, service.RunClient(func(ctx context.Context, node *callkernel.Node) error {
+			_, err := method.Submit(ctx, node, id, text, callkernel.WithRoutingKey(routingKey), callkernel.WithFairnessKey(tenant))
+			return err
+		}))
+	}
+	for index := range 200 {
+		method := []*callkernel.Method[string, int]{sendText, sendPicture}[index%2]
+		submitCall(method, fmt.Sprint("spread-", index), "bulk", fmt.Sprint(index), "bulk")
+		if index < 2*tenantCount {
+			submitCall(method, fmt.Sprint("hot-", index), "hot bulk", "hot", "bulk")
+		}
+	}
+	for index := range tenantCount {
+		submitCall(sendText, fmt.Sprint(index), fmt.Sprint("tenant ", index), "hot", fmt.Sprint(index))
+	}
+	hotStarts = nil
+	for step := 0; !slices.Contains(hotStarts, fmt.Sprint("tenant ", tenantCount-1)); step++ {
+		require.Less(t, step, 45, "the last tenant has not started; the share of their instance alone would take 70 s")
+		if sim.Sleep(time.Second); hasCrashes && step%5 == 0 {
+			service.ListNodes()[step%3].Crash()
+		}
+	}
+	earlierStarts := hotStarts[:slices.Index(hotStarts, fmt.Sprint("tenant ", tenantCount-1))]
+	require.LessOrEqual(t, len(earlierStarts), tenantCount, "the backlog has more than one turn: %q", earlierStarts)
 }

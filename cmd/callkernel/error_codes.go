@@ -23,8 +23,8 @@ func (s *session) checkErrorCodes(ctx context.Context, filter adminapi.Filter, i
 		})
 		switch {
 		case index >= 0 && isChange && slices.Contains(filter.ExcludedErrorCodes, code):
-			return newExitError(exitUsage, "--exclude-error-code %q omits no call, but calls have the similar code %q; correct or remove it. Nothing was changed",
-				code, foundCodes[index])
+			return newExitError(exitUsage, "nothing was changed: --exclude-error-code %q omits no call, but calls have the similar code %q; "+
+				"correct or remove it", code, foundCodes[index])
 		case len(foundCodes) > 0:
 			s.printNotice("No call within the other conditions has the error code %q. Their codes: %s", code, formatFirstItems(foundCodes))
 		default:

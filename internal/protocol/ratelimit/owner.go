@@ -186,7 +186,9 @@ func (o *owner) grant(c *client, isOutOfTurn bool, maxCount int, now, commitDura
 	o.pacer.addEvents(now, count)
 	o.openCount, o.lastGrantAt = o.openCount+count, now
 	c.demand.Count, c.lastGrant = c.demand.Count-count, o.lastGrant
-	c.grants = append(c.grants, openGrant{number: o.lastGrant, size: count, count: count, endsBy: now + validity + rate.getMargin(), isOutOfTurn: isOutOfTurn})
+	c.grants = append(c.grants, openGrant{
+		number: o.lastGrant, size: count, count: count, endsBy: now + validity + rate.getMargin(), isOutOfTurn: isOutOfTurn,
+	})
 	// The borrower's clock had passed SentAt when the demand arrived, so it reaches this time within validity.
 	untilExpiry := now - c.receivedAt + validity
 	expiresAt := c.demand.SentAt + untilExpiry - untilExpiry/driftDivisor

@@ -27,7 +27,8 @@ type probe struct {
 func (f *fleet) injectFaults() (counts map[string]int, _ error) {
 	random, counts := rand.New(rand.NewPCG(*seed, 0)), map[string]int{}
 	for number := range int(*faultDuration / faultInterval) {
-		next := fault{kind: "kill", nodeIndex: random.IntN(replicaCount), startedAt: time.Now(), outage: time.Duration(random.Int64N(int64(faultInterval / 2)))}
+		next := fault{kind: "kill", nodeIndex: random.IntN(replicaCount), startedAt: time.Now()}
+		next.outage = time.Duration(random.Int64N(int64(faultInterval / 2)))
 		if number%3 != 2 {
 			next.nodeIndex += replicaCount
 		}

@@ -219,7 +219,7 @@ func (p *phaseFigures) checkTargets(condition string) (err error) {
 	}
 	for kind, delays := range p.StartDelays {
 		if delays.Max > maxStartDelay.Milliseconds() {
-			err = errors.Join(err, fmt.Errorf("%s, a call of the kind %s started after %d ms; expected at most %s", condition, kind, delays.Max, maxStartDelay))
+			err = errors.Join(err, fmt.Errorf("%s, the probe %s started after %d ms; expected at most %s", condition, kind, delays.Max, maxStartDelay))
 		}
 	}
 	return err
