@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -72,7 +73,7 @@ func (s *Shipper) runMaintenance(ctx context.Context, knownBase *baseName) error
 	var damage error
 	hasOtherWriter := knownBase != nil && len(bases) > 0 && bases[len(bases)-1].history.compare(knownBase.history) > 0
 	if knownBase != nil && !hasOtherWriter {
-		if damage = s.client.checkBase(ctx, *knownBase); damage != nil && base.GetCode(damage) != base.CodeCorrupt {
+		if damage = s.client.checkBase(ctx, *knownBase, bases); damage != nil && base.GetCode(damage) != base.CodeCorrupt {
 			return damage
 		}
 	}
@@ -92,9 +93,12 @@ func (s *Shipper) runMaintenance(ctx context.Context, knownBase *baseName) error
 	return s.pruneRemovedInstances(ctx, cutoff)
 }
 
-// checkBase fails with CodeCorrupt if a restore of b would miss its manifest, a part, or a segment of its period. Another program can
-// have deleted those even before the manifest was stored.
-func (c instanceClient) checkBase(ctx context.Context, b baseName) error {
+// checkBase fails with CodeCorrupt if a restore of b would miss its entry in listedBases, a part, or a segment of its period. Another
+// program can have deleted those even before the manifest was stored.
+func (c instanceClient) checkBase(ctx context.Context, b baseName, listedBases []baseName) error {
+	if !slices.Contains(listedBases, b) {
+		return newMissingObjectError(c.formatManifestName(b))
+	}
 	if err := c.checkParts(ctx, b, func(Object) error { return nil }); err != nil {
 		return err
 	}

@@ -146,7 +146,7 @@ func TestNoDamageGivesWrongRows(t *testing.T) {
 					}
 				}
 				// Without a manifest, its pages look like those of an unfinished base. The first segment precedes every base's end.
-				if isUnresponsive := name == "missing" && (strings.Contains(path, "bases") || index == 0); !isUnresponsive {
+				if isUndetectable := name == "missing" && (strings.Contains(path, "bases") || index == 0); !isUndetectable {
 					assert.NotEmpty(t, s.buildInventory().Problems, path)
 				}
 				require.NoError(t, os.WriteFile(path, content, 0o600))

@@ -33,6 +33,15 @@ type faultyStore struct {
 	archive.Store
 	// isFull fails each Put, and isBlocked keeps it from returning.
 	isFull, isBlocked atomic.Bool
+	// omitsBases makes the next listing of the bases empty, as in a directory whose mount is briefly missing.
+	omitsBases atomic.Bool
+}
+
+func (s *faultyStore) List(ctx context.Context, prefix, startAfter string, limit int) ([]archive.Object, error) {
+	if strings.HasSuffix(prefix, "/bases/") && s.omitsBases.Swap(false) {
+		return nil, nil
+	}
+	return s.Store.List(ctx, prefix, startAfter, limit)
 }
 
 func (s *faultyStore) Put(ctx context.Context, name string, data []byte) error {

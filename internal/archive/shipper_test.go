@@ -252,6 +252,22 @@ func TestBaseWithDeletedObjectsIsReplaced(t *testing.T) {
 	}
 }
 
+func TestArchiveContinuesAfterListingThatOmitsItsBase(t *testing.T) {
+	s := newTestService(t, 1)
+	s.config.Retention = 400 * time.Millisecond
+	s.startNodes()
+	s.waitUntilArchived()
+	for range 3 { // The Shipper ignores a listing during which it has stored another base.
+		s.store.omitsBases.Store(true)
+		s.waitUntil("the bases are listed", func() bool { return !s.store.omitsBases.Load() })
+	}
+	s.insertRow(10)
+	s.waitUntil("the row can be restored", func() bool {
+		rowCount, _ := s.restoreRowCount(archive.Target{})
+		return rowCount == 1
+	})
+}
+
 func TestReadOnlyArchiveIsNotWritten(t *testing.T) {
 	s := newTestService(t, 1)
 	s.config.ReadOnly = true
