@@ -13,7 +13,8 @@ const (
 	casesDirectory      = "testdata/bugs"
 	harnessDirectory    = casesDirectory + "/harness"
 	knownIssuesPath     = "docs/known-issues.md"
-	scriptName          = "run.sh"
+	driverName          = "case.py"
+	driversPattern      = "case*.py"
 	knownIssuesSelector = "known-issues"
 )
 
@@ -21,6 +22,8 @@ var caseLinkPattern = regexp.MustCompile(`\]\(\.\./(` + casesDirectory + `/[^)]+
 
 type testCase struct {
 	directory string
+	// drivers are the paths of the Python files that the case runs, one after the other.
+	drivers []string
 	// isControl omits the bug's trigger.
 	isControl bool
 	expected  verdict
@@ -40,25 +43,33 @@ func listCases(module fs.FS, selectors []string, includesControls bool) ([]testC
 	if err != nil {
 		return nil, err
 	}
-	scripts, err := fs.Glob(module, path.Join(casesDirectory, "*", "*", scriptName))
+	directories, err := fs.Glob(module, path.Join(casesDirectory, "*", "*"))
 	if err != nil {
 		return nil, err
 	}
 	var cases []testCase
-	for _, script := range scripts {
-		current := testCase{directory: path.Dir(script), expected: verdictPassed}
+	for _, directory := range directories {
+		if path.Dir(directory) == harnessDirectory {
+			continue
+		}
+		current := testCase{directory: directory, expected: verdictPassed}
+		if current.drivers, err = fs.Glob(module, path.Join(directory, driversPattern)); err != nil {
+			return nil, err
+		} else if len(current.drivers) == 0 {
+			return nil, fmt.Errorf("the case %s has no %s", directory, driverName)
+		}
 		isKnownIssue := slices.Contains(knownIssues, current.directory)
 		isSelected := slices.ContainsFunc(selectors, func(selector string) bool {
 			return strings.Contains(current.directory, selector) || isKnownIssue && selector == knownIssuesSelector
 		})
-		if path.Dir(current.directory) == harnessDirectory || len(selectors) > 0 && !isSelected {
+		if len(selectors) > 0 && !isSelected {
 			continue
 		}
 		if isKnownIssue {
 			current.expected = verdictReproduced
 		}
 		if cases = append(cases, current); includesControls {
-			cases = append(cases, testCase{directory: current.directory, isControl: true, expected: verdictPassed})
+			cases = append(cases, testCase{directory: directory, drivers: current.drivers, isControl: true, expected: verdictPassed})
 		}
 	}
 	if len(cases) == 0 {
@@ -75,8 +86,8 @@ func listKnownIssues(module fs.FS) ([]string, error) {
 	}
 	var directories []string
 	for _, match := range caseLinkPattern.FindAllStringSubmatch(string(page), -1) {
-		if _, err := fs.Stat(module, path.Join(match[1], scriptName)); err != nil {
-			return nil, fmt.Errorf("a known issue in %s has no script: %w", knownIssuesPath, err)
+		if _, err := fs.Stat(module, path.Join(match[1], driverName)); err != nil {
+			return nil, fmt.Errorf("a known issue in %s has no driver: %w", knownIssuesPath, err)
 		}
 		directories = append(directories, match[1])
 	}

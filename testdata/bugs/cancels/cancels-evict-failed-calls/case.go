@@ -1,5 +1,3 @@
-//go:build ignore
-
 package main
 
 import (
@@ -32,7 +30,7 @@ func declareService(int) serviceDeclaration {
 	}
 	return serviceDeclaration{
 		// FailureRetention and FailureRetentionBytes have their defaults, 7 days and 256 MiB.
-		editConfig: func(config *callkernel.NodeConfig) { config.Retention = time.Second },
+		configureNode: func(config *callkernel.NodeConfig) { config.Retention = time.Second },
 		registerHandlers: func(k *callkernel.Kernel) {
 			charge.HandleTx(k, func(context.Context, *callkernel.Tx, string) (struct{}, error) {
 				return struct{}{}, callkernel.Permanent(callkernel.NewError("provider_down", "the provider is down"))

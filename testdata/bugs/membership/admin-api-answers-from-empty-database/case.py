@@ -1,5 +1,12 @@
 """payments-1 has an open and a failed call, and restarts without its volume while its only peer is down. The control keeps the volume."""
-from cluster import *
+import os
+
+from harness import IS_CONTROL, log_event, require_condition, wait_until
+from harness.cli import run_cli_with_tls
+from harness.directory import require_init
+from harness.services.tls_nodes import SINGLE_BOOKING, Node, all_nodes, init_all_services, kill_nodes, run_case, set_up_case, start_nodes, write_directory
+
+set_up_case()
 
 def run_admin_commands():
     payments, booking = Node("payments-1"), Node("booking-1")
@@ -17,7 +24,7 @@ def run_admin_commands():
     wrong_answers = []
     for call_id, command in ((open_id, "calls list"), (failed_id, "calls list --state failed"), (open_id, f"calls show {open_id}"),
                              (open_id, f"cancel {open_id}"), (failed_id, "redrive --method payments.decline --yes")):
-        result = run_cli(*command.split(), "-s", "payments", "--timeout", "4s")
+        result = run_cli_with_tls(*command.split(), "-s", "payments", "--timeout", "4s")
         log_event(f"{command}: exit status {result.returncode}: {result.stdout[:200]!r}")
         if "unknown_call" in result.stdout or result.returncode == 0 and call_id not in result.stdout:
             wrong_answers.append(command)

@@ -1,9 +1,16 @@
 """Removes one of four instances, and then lowers replicas to 2 in every directory, as docs/operations.md requires before the next removal.
 The control starts with three instances."""
-from listed_service import *
+import json, pathlib
+
+from harness import IS_CONTROL, report_result, wait_until
+from harness.cli import run_cli_with_tls
+from harness.services.pods import list_pods, set_up_case, write_directory
+from harness.services.pods.listed import remove_instance, start_services
+
+set_up_case()
 
 def list_copy_counts():
-    return [line.split()[3] for line in execute_cli("status", "-s", "payments").stdout.splitlines() if line.startswith("payments-")]
+    return [line.split()[3] for line in run_cli_with_tls("status", "-s", "payments").stdout.splitlines() if line.startswith("payments-")]
 
 start_services([f"payments-{index}" for index in range(3 if IS_CONTROL else 4)])
 if not IS_CONTROL:

@@ -2,8 +2,14 @@
 returns with its volume after the others have declared the two removed nodes dead. Its instances wait for those nodes until a force.
 
 CONTROL=1 loses the pod after that declaration."""
-from cluster import *
+import json, pathlib, signal
 
+from harness import IS_CONTROL, report_result, wait_until
+from harness.services.pods import (
+    build_dns_service, check_charges, create_keys, create_pods, delete_pods, init_service, list_pods, pods, print_diagnostics, set_up_case, submit_charges,
+    wait_until_healthy, write_directory)
+
+set_up_case()
 INSTANCE_COUNT = 8
 names = [f"payments-{index}" for index in range(5)]
 
@@ -13,7 +19,6 @@ def wait_until_declared_dead(name):
         return sum(node["state"] == "dead" for node in record["nodes"])
     assert wait_until(lambda: count_dead_nodes() == 2, 40), f"the record of {name} lacks 2 dead nodes"
 
-set_up_environment(), require_init()
 write_directory([build_dns_service("payments", INSTANCE_COUNT, replicas=1)])
 create_pods(names)
 init_service("payments")

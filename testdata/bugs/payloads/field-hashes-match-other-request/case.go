@@ -1,5 +1,3 @@
-//go:build ignore
-
 package main
 
 import (
@@ -28,8 +26,8 @@ type order struct {
 func declareService(int) serviceDeclaration {
 	book := callkernel.NewMethod[order, order]("booking", "book")
 	return serviceDeclaration{
-		routes:     []callkernelhttp.Route{callkernelhttp.ExposeMethod(book, nil)},
-		editConfig: func(config *callkernel.NodeConfig) { config.Retention = time.Second },
+		routes:        []callkernelhttp.Route{callkernelhttp.ExposeMethod(book, nil)},
+		configureNode: func(config *callkernel.NodeConfig) { config.Retention = time.Second },
 		registerHandlers: func(k *callkernel.Kernel) {
 			book.HandleTx(k, func(_ context.Context, _ *callkernel.Tx, request order) (order, error) { return request, nil })
 		},

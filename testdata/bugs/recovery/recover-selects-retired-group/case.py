@@ -1,38 +1,45 @@
 """The nodes of an instance are given up, and its backup is restored on the others. They return, and the operator runs `recover` again."""
-from cluster import *
+import json, os, pathlib, shutil, signal, time
+
+from harness import IS_CONTROL, log_event, require_condition
+from harness.services.scripted import (
+    count_effects, edit_directory, find_leader, list_nodes, nodes, recover_instance, restore_backup, run_case, run_cli, send_to_instance, set_up_case,
+    start_cluster, start_nodes, stop_nodes, wait_for_final_state, wait_until_healthy)
+
+set_up_case()
 
 def make_charges(prefix):
     call_ids = send_to_instance("booking-1", "call", method="payments.charge", requests=[{"token": f"{prefix}/{index}"} for index in range(10)])
-    require_value(all(wait_for_final_state("booking-1", call_id)["state"] == "done" for call_id in call_ids), "the calls are done")
+    require_condition(all(wait_for_final_state("booking-1", call_id)["state"] == "done" for call_id in call_ids), "the calls are done")
 
 def run_restore():
     start_cluster({"booking": {"node_count": 1}, "payments": {"node_count": 6, "instances": 1}})
     time.sleep(3)
     make_charges("before")
-    execute_cli("backup", "--database", find_leader("payments.0").get_database_path("payments.0"), "backup.db").check_returncode()
+    run_cli("backup", "--database", find_leader("payments.0").get_database_path("payments.0"), "backup.db").check_returncode()
     holders = [name for name in list_nodes("payments") if os.path.exists(nodes[name].get_database_path("payments.0"))]
-    require_value(len(holders) == 3, "three nodes have a replica")
+    require_condition(len(holders) == 3, "three nodes have a replica")
     restorer = next(name for name in list_nodes("payments") if name not in holders)
     entries = json.loads(pathlib.Path("directory.json").read_text())["instances"]
     stop_nodes(holders)
     edit_directory(lambda directory: directory.update(instances=[entry for entry in entries if entry["name"] not in holders]))
     stop_nodes([restorer], signal.SIGTERM)
     restore_backup("backup.db", restorer, "payments.0")
-    require_value(start_nodes([restorer]) and recover_instance("payments.0")[0] == 0 and wait_until_healthy(), "the backup is recovered")
+    require_condition(start_nodes([restorer]) and recover_instance("payments.0")[0] == 0 and wait_until_healthy(), "the backup is recovered")
     make_charges("after")
     if IS_CONTROL:  # Trigger: the nodes return with their disks.
         for name in holders:
             shutil.rmtree(name)
     edit_directory(lambda directory: directory.update(instances=entries))
-    require_value(start_nodes(holders), "the nodes return")
+    require_condition(start_nodes(holders), "the nodes return")
     time.sleep(12)
-    require_value(len(count_effects("payments")) == 20, "the recovered instance still runs")
+    require_condition(len(count_effects("payments")) == 20, "the recovered instance still runs")
     for arguments in (["status"], ["replicas"], ["recover", "payments.0"]):
-        execute_cli(*arguments, is_printed=True)
+        run_cli(*arguments, is_printed=True)
     make_charges("last")
     # Two nodes can run the instance now. The one with the last charges is the one that callers use.
     results = {name: nodes[name].send_command("select", instance="payments.0", statement="SELECT token FROM effects") for name in list_nodes("payments")}
-    print_progress("charges in a View, by node:", {name: len(result["value"]) for name, result in results.items() if "value" in result})
+    log_event("charges in a View, by node:", {name: len(result["value"]) for name, result in results.items() if "value" in result})
     rows = next(result["value"] for result in results.values() if ["last/0"] in result.get("value", ()))
     return "30 charges", f"{len(rows)} charges"
 

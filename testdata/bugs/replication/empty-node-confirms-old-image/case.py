@@ -1,6 +1,14 @@
 """A service grows from one copy to three. The former sole voter returns on its old image with its old directory, in a partition with one
 spare node on an empty disk. The control leaves that spare node stopped, which is the input of A19."""
-from cluster import *
+import shutil, time
+
+from harness import IS_CONTROL, log_event, require_condition, wait_until
+from harness.network import partition_hosts, restore_network
+from harness.services.tls_nodes import (
+    DNS_PAYMENTS, copy_locks, create_nodes, dns_records, find_leader, log_cli_output, measure_commit_delay, run_case, set_up_case, start_nodes,
+    start_services, wait_until_stable, write_directory)
+
+set_up_case()
 
 def run_old_image():
     payments = dns_records["payments"] = create_nodes("payments", 4)
@@ -21,7 +29,7 @@ def run_old_image():
     for node in image_side:
         node.stop_process(), node.clear_shared_memory(), shutil.rmtree(node.data_directory)
     restored.restore_disk_image("image")
-    partition_nodes(image_side, voters)
+    partition_hosts(image_side, voters)
     start_nodes([restored] if IS_CONTROL else image_side, "-directory", "old-directory.json")
     has_committed = measure_commit_delay([restored], "on-image", 10) is not None
     log_event(f"the image has committed: {has_committed}; its View returns {restored.list_keys(1)}")

@@ -2,8 +2,15 @@
 
 FORK=growth starts from a service of one node, which journal/bugs/a19 lists as remaining, so the histories have different GrowthIDs.
 The control keeps the old image stopped during the partition."""
-from cluster import *
+import os, shutil, time
 
+from harness import IS_CONTROL, log_event, require_condition, wait_until
+from harness.network import partition_hosts, restore_network
+from harness.services.tls_nodes import (
+    DNS_PAYMENTS, Node, copy_locks, create_nodes, dns_records, find_leader, kill_nodes, log_cli_output, measure_commit_delay, run_case, set_up_case,
+    start_nodes, start_services, wait_for_leader, wait_until_stable, write_directory)
+
+set_up_case()
 IS_FIRST_GROWTH = os.environ.get("FORK") == "growth"
 
 def set_replica_count(nodes, replica_count, path="directory.json"):
@@ -36,7 +43,7 @@ def run_fork():
         image_side.append(Node("payments-6")), payments.append(image_side[-1])
     restored.restore_disk_image("image")
     require_condition(measure_commit_delay(voters, "on-majority", 20) is not None, "the real voters commit")
-    partition_nodes(image_side, voters)
+    partition_hosts(image_side, voters)
     dns_records.update({("payments", node.address): image_side for node in image_side})  # DNS omits the unreachable nodes.
     start_nodes([node for node in image_side if node is not restored or not IS_CONTROL], "-directory", "old-directory.json")
     confirmed_keys = {"before-image", "on-three-copies", "on-majority"}
@@ -51,7 +58,7 @@ def run_fork():
     time.sleep(8)
     if not read_views(payments):
         log_event("the stop has held so far; restarting the nodes of the image in a second partition")
-        partition_nodes(image_side, voters)
+        partition_hosts(image_side, voters)
         kill_nodes(image_side), start_nodes(image_side, "-directory", "old-directory.json")
     views = wait_until(lambda: read_views(payments), 8)
     log_cli_output("status")

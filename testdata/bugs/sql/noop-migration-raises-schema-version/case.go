@@ -1,5 +1,3 @@
-//go:build ignore
-
 package main
 
 import (
@@ -34,7 +32,7 @@ func declareService(release int) serviceDeclaration {
 		firstVersion = release
 	}
 	return serviceDeclaration{
-		editConfig: func(config *callkernel.NodeConfig) { config.SchemaVersion = release },
+		configureNode: func(config *callkernel.NodeConfig) { config.SchemaVersion = release },
 		migrateTables: func(ctx context.Context, k *callkernel.Kernel) error {
 			for version := firstVersion; version <= release; version++ {
 				if err := k.Migrate(ctx, func(ctx context.Context, tx *callkernel.Tx) error { return applyMigration(ctx, tx, version) }); err != nil {

@@ -1,10 +1,12 @@
 """One of three pods is upgraded. The pods of b445def9 are absent from DNS for about 15 s, and return with their volumes. The upgraded pod then fails."""
-from cluster import *
+import pathlib, signal
 
-def create_pods_of_release(names, executable):
-    os.remove("bin/node")
-    os.symlink(os.path.abspath(executable), "bin/node")
-    create_pods(names)
+from harness import IS_CONTROL, log_event, report_result, wait_until
+from harness.cli import run_cli_with_tls
+from harness.services.pods import (
+    build_dns_service, create_keys, create_pods, delete_pods, pods, print_diagnostics, set_up_case, submit_charges, wait_until_healthy, write_directory)
+
+set_up_case(old_revision="b445def9")
 
 def count_confirmed_charges():
     return submit_charges(pods["payments-1"], create_keys(8), timeout=10)
@@ -12,26 +14,23 @@ def count_confirmed_charges():
 def has_upgraded_leader():
     return pods["payments-3"].get_value("select", "SELECT json_array()")
 
-set_up_environment(), require_init()
-os.link("bin/node", "bin/node-current")
-old_executable, old_names = os.environ["OLD_EXECUTABLE"], ["payments-1", "payments-2"]
+old_names = ["payments-1", "payments-2"]
 write_directory([build_dns_service("payments", 4)])
-create_pods_of_release([*old_names, "payments-3"], old_executable)
-subprocess.run([os.environ["OLD_CLI"], "init", "payments", "--timeout", "60s", "--directory", "directory.json", "--ca", "certs/ca.crt",
-                "--cert", "certs/services/payments.crt"], check=True)
-assert execute_cli("init", "payments").returncode == 0  # It writes the lock.
+create_pods([*old_names, "payments-3"], revision="b445def9")
+run_cli_with_tls("init", "payments", "--timeout", "60s", certificate="services/payments", revision="b445def9").check_returncode()
+assert run_cli_with_tls("init", "payments").returncode == 0  # It writes the lock.
 assert wait_until_healthy() and count_confirmed_charges() == 8
 delete_pods(["payments-3"])
-create_pods_of_release(["payments-3"], "bin/node-current")
+create_pods(["payments-3"])
 assert wait_until_healthy()
 delete_pods(old_names, signal_number=signal.SIGKILL)
 # Trigger: a pod that DNS omits is declared dead after 13 s.
 record_path = pathlib.Path("data/payments-3/payments-3.db.replicas/membership")
-log("the old pods are deleted")
-log("the record has format 8:", wait_until(lambda: '"database_format":8' in record_path.read_text(), 2 if IS_CONTROL else 35))
-create_pods_of_release(old_names, old_executable)
+log_event("the old pods are deleted")
+log_event("the record has format 8:", wait_until(lambda: '"database_format":8' in record_path.read_text(), 2 if IS_CONTROL else 35))
+create_pods(old_names, revision="b445def9")
 assert wait_until(lambda: count_confirmed_charges() == 8, 20)
-log("status exits with 0:", bool(wait_until_healthy(10)))
+log_event("status exits with 0:", bool(wait_until_healthy(10)))
 for name in old_names * 2:  # Failovers give the upgraded pod an instance, if balancing has not.
     if wait_until(has_upgraded_leader, 3):
         break

@@ -1,4 +1,6 @@
 """An upgraded node gets submissions while 0579392 leads. It is refused, so it forwards none to the old leader."""
-from old_release import *
+from harness.services.scripted import run_case, set_up_case
+from harness.services.scripted.old_release import check_refusal
 
+set_up_case(old_revision="0579392")
 run_case(lambda: check_refusal("booking", 1))

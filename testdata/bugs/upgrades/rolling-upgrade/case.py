@@ -2,22 +2,30 @@
 
 front is a single copy from Open, booking has an instance count, and payments has replicated nodes from Open. booking is rolled back halfway.
 The other two are upgraded completely with KeepOldFormats, and rolled back then."""
-from load import *
+import os, random, signal, time
 
+from harness import log_event, require_condition, wait_until
+from harness.processes import read_log
+from harness.services.scripted import (
+    define_cluster, init_services, list_nodes, nodes, run_case, run_cli, select_rows, set_up_case, start_nodes, start_outage, stop_nodes,
+    wait_until_healthy)
+from harness.services.scripted.load import Load
+
+set_up_case(old_revision="b445def9")
 OLD_RELEASE, KEEP_FLAG = "b445def9", "-keep-old-formats"
 seed = int(os.environ.get("SEED", random.randrange(1 << 32)))
 choices, violations = random.Random(seed), {}
 
 def is_healthy():
     """Accepts a node that is reported as slow. Two pauses cause that, and on a busy host it lasts for up to 10 minutes."""
-    status = execute_cli("status")
+    status = run_cli("status")
     node_problems = [line for line in status.stdout.splitlines() if line.startswith("Node ")]
     return status.returncode == 0 or (status.returncode == 6 and " 0 with problems, 0 without an answer" in status.stdout and
                                       bool(node_problems) and all("The node is slow" in problem for problem in node_problems))
 
 def require_health(description):
     if not wait_until(lambda: all(is_healthy() and not time.sleep(0.2) for _ in range(3)), 60, 0.3):
-        execute_cli("status", is_printed=True)
+        run_cli("status", is_printed=True)
         violations[f"unhealthy after {description}"] = 1
 
 def restart_node(name, version, keeps_old_formats=False):
@@ -25,9 +33,9 @@ def restart_node(name, version, keeps_old_formats=False):
     stop_nodes([name], choices.choice([signal.SIGTERM, signal.SIGKILL]))
     node.flags = [flag for flag in node.flags if flag != KEEP_FLAG] + [KEEP_FLAG] * keeps_old_formats
     if not start_nodes([name], version):
-        violations[f"{name} does not start with {version}"] = pathlib.Path(name + ".log").read_text().splitlines()[-1][:300]
+        violations[f"{name} does not start with {version}"] = read_log(name).splitlines()[-1][:300]
     require_health(f"the start of {name} with {version}")
-    print_progress(name, "runs", version, *node.flags)
+    log_event(name, "runs", version, *node.flags)
 
 def inject_fault():
     node, is_pause = nodes[choices.choice(list(nodes))], choices.random() < 0.5
@@ -63,11 +71,11 @@ def run_upgrade():
     define_cluster(services, OLD_RELEASE)
     for name in list_nodes("front") + list_nodes("payments"):
         nodes[name].flags.append("-open")
-    require_value(start_nodes(list(nodes)) and wait_until_healthy(), "the cluster starts")
+    require_condition(start_nodes(list(nodes)) and wait_until_healthy(), "the cluster starts")
     loads = [Load("booking", thread_count=4), Load("front", uses_submit=False, thread_count=2, token_prefix="f")]
     time.sleep(5)
     order = choices.sample(list(services), len(services))
-    print_progress(f"SEED={seed}", *order)
+    log_event(f"SEED={seed}", *order)
     for service in order:
         upgrade_service(service)
     if not violations:

@@ -1,4 +1,6 @@
 """Two of three nodes are upgraded. They refuse the node of 0579392, so it cannot take an instance over and move its shards."""
-from old_release import *
+from harness.services.scripted import run_case, set_up_case
+from harness.services.scripted.old_release import check_refusal
 
+set_up_case(old_revision="0579392")
 run_case(lambda: check_refusal("payments", 2))

@@ -1,5 +1,3 @@
-//go:build ignore
-
 // Command old creates the database under b445def9.
 package main
 

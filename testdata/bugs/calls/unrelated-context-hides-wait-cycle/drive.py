@@ -1,9 +1,0 @@
-"""A handler makes a call with its own call's ordering key, and waits for it with an unrelated context. The control passes its own."""
-from cluster import IS_CONTROL, Cluster, report_result
-
-with Cluster() as cluster:
-    cluster.start_nodes()
-    reply = cluster.run_operation("node-1", "submit", context_name="handler" if IS_CONTROL else "unrelated")
-print(reply)
-expected = "the call ends within 20 s"
-report_result(expected, expected if "value" in reply or reply["code"] in ("deadlock", "handler_failed") else reply["error"])

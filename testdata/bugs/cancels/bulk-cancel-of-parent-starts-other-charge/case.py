@@ -1,0 +1,22 @@
+"""A reservation waits for its child. An open booking has submitted a charge with the reservation's ordering key, and does not wait for it.
+The operator cancels all four calls with one filter. The control cancels the charge in an earlier command."""
+from harness import IS_CONTROL, wait_or_raise
+from harness.services.workflow.connectors import run_case, set_up_case
+from harness.services.workflow.scenarios.bulk_cancels import list_open_calls, wait_for_running_call
+
+set_up_case("bulk_cancels")
+ROUND_COUNT = 5
+
+
+def execute_case(cluster):
+    for index in range(ROUND_COUNT):
+        cluster.require_state(cluster.submit_booking(f"a{index}", detail="reserve-and-finish"), "done")
+        wait_for_running_call(cluster, "payments.dock")
+        cluster.wait_for_progress(cluster.submit_booking(f"b{index}", detail="charge"), "submitted")
+        for method in ("payments.charge", "*") if IS_CONTROL else ("*",):
+            cluster.run_cli("cancel", "--method", method, "--yes", is_quiet=index > 0)
+        wait_or_raise(lambda: not list_open_calls(cluster), 30, "no open call")
+    return {"charge_count": 0}, {"charge_count": sum(map(len, cluster.read_rows("payments").values()))}
+
+
+run_case(execute_case)

@@ -1,0 +1,1 @@
+../bulk-cancel-precedes-waiting-handler/case.go

@@ -1,0 +1,1 @@
+../../redrive/filter-redrives-replaced-second-refund/case.go

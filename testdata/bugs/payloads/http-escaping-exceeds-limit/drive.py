@@ -1,8 +1,0 @@
-"""Submits a body of 2 MB, half of MaxPayloadBytes, that contains XML."""
-from cluster import IS_CONTROL, Cluster, report_result
-
-text = ("[id]1234[/id]" if IS_CONTROL else "<id>1234</id>") * 160_000
-with Cluster() as cluster:
-    cluster.start_nodes()
-    status_code, body = cluster.send_request("node-1", "POST", "/calls/booking.upload?wait=20s", {"id": "1", "text": text}, key="1")
-report_result((200, len(text)), (status_code, body.get("response", body)))

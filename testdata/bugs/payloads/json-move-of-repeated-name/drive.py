@@ -1,6 +1,0 @@
-"""Sends 500 cents to a handler whose type has moved that field into a struct that the payload omits."""
-from cluster import Cluster, report_result
-
-with Cluster() as cluster:
-    cluster.start_nodes()
-    report_result("refused", cluster.run_operation("node-1", "move")["value"])

@@ -1,0 +1,1 @@
+../redrive-repeats-retried-refund/case.go

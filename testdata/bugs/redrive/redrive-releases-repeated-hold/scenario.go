@@ -1,1 +1,0 @@
-../../harness/retries/scenario.go

@@ -1,6 +1,0 @@
-#!/usr/bin/env bash
-# Usage: [CONTROL=1] run.sh CHECKOUT. Exit status: 0 passed, 1 the bug exists, 3 harness error.
-[ $# -eq 1 ] || exit 3
-case_directory=$(dirname "$(realpath "$0")")
-harness_directory=$case_directory/../../harness/connectors
-exec "$harness_directory/run_case.sh" "$1" "$case_directory"

@@ -1,0 +1,1 @@
+../old-takeover-suspends-redrive/case.go

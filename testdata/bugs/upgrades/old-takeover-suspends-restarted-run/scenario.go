@@ -1,1 +1,0 @@
-../old-takeover-suspends-redrive/scenario.go
