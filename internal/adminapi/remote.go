@@ -18,6 +18,8 @@ const (
 	// maxLocationAge is how long a node's answer says which instances it runs.
 	maxLocationAge = 250 * time.Millisecond
 	maxDNSAge      = time.Second
+	// maxHandoverSearches bounds the searches for an instance that is between two nodes. They are maxLocationAge apart.
+	maxHandoverSearches = 5
 )
 
 // RemoteOptions configures a Remote.
@@ -166,7 +168,7 @@ func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapsho
 	if err != nil {
 		return nil, "", err
 	}
-	runner, statuses := findRunner(ctx, instance, nodes)
+	runner, statuses := waitForRunner(ctx, instance, nodes)
 	if runner != nil {
 		// Its kernel may not have started.
 		return runner, GroupReplicas(statuses)[instance.Name][0].Problem, nil
@@ -179,6 +181,29 @@ func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapsho
 	}
 	reason = cmp.Or(reason, "No node has a replica of it. Restore its backup, and recover it.")
 	return nil, "", base.Errorf(CodeUnreachable, "no node runs the instance. %s", reason)
+}
+
+// waitForRunner is findRunner, repeated while the instance is handed over. The nodes answer at different times, so even an instance
+// that runs can be missing from all answers.
+func waitForRunner(ctx context.Context, instance directory.Instance, nodes []Node) (*Client, []NodeStatus) {
+	for searchCount := 1; ; searchCount++ {
+		runner, statuses := findRunner(ctx, instance, nodes)
+		if runner != nil || searchCount == maxHandoverSearches || !isBeingHandedOver(instance.Name, statuses) {
+			return runner, statuses
+		}
+		select {
+		case <-ctx.Done():
+			return nil, statuses
+		case <-time.After(maxLocationAge):
+		}
+	}
+}
+
+// isBeingHandedOver reports whether the best replica of an instance that runs nowhere has no problem, and a leader that has answered.
+func isBeingHandedOver(instance string, statuses []NodeStatus) bool {
+	replicas := GroupReplicas(statuses)[instance]
+	return len(replicas) > 0 && replicas[0].Problem == "" &&
+		slices.ContainsFunc(statuses, func(status NodeStatus) bool { return status.Error == nil && status.Result.Node == replicas[0].Leader })
 }
 
 // findRunner returns the first node that says it runs instance, with its answer, or else every node's answer.
