@@ -98,7 +98,7 @@ func (c *client) sendAnywhere(ctx context.Context, request history.Request) (res
 
 // sendUntilAnswered repeats request, as one of kinds, until a node gives an answer that a repetition cannot change, or ctx ends.
 func (c *client) sendUntilAnswered(ctx context.Context, request history.Request, kinds ...history.Kind) history.Response {
-	finalCodes := []string{"", history.RolledBack, "expired", "unknown_call", "call_finished", "idempotency_conflict", "invalid_argument"}
+	finalCodes := []string{"", history.RolledBack, "expired", "unknown_call", "call_finished", "idempotency_conflict"}
 	for backoff := 10 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
 		request.Kind = kinds[rand.IntN(len(kinds))]
 		if response := c.sendAnywhere(ctx, request); slices.Contains(finalCodes, response.ErrorCode) || sleep(ctx, rand.N(backoff)) != nil {
