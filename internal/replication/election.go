@@ -156,7 +156,7 @@ func (g *group) campaign() {
 
 // computeWaitForPreferredNode leaves the first election after a restart to the preferred node. When a whole service restarts, its first
 // nodes would otherwise lead several instances each, and return them during the backlog of calls. Only a congested node waits for one
-// that is not connected, since its processes take seconds to start (journal/takeovers.md).
+// that is not connected, since its processes start slowly. The wait is at most that of a failover, which G11 allows (journal/takeovers.md).
 func (g *group) computeWaitForPreferredNode() time.Duration {
 	n, preferred := g.node, g.settings.placement.PreferredNode
 	if g.hasKnownLeader || preferred == "" || preferred == n.options.Name || !g.Configuration.hasVoter(preferred) {
@@ -167,7 +167,7 @@ func (g *group) computeWaitForPreferredNode() time.Duration {
 		timeout += n.limits.ElectionTimeout / 4
 	}
 	g.firstCampaignAt = cmp.Or(g.firstCampaignAt, now)
-	return g.firstCampaignAt + timeout - now
+	return g.firstCampaignAt + min(timeout, n.limits.ElectionTimeout) - now
 }
 
 func (g *group) handleVoteRequest(p *peer, m *raftpb.Message) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
 )
 
 // Congestion delays a return by 30 s, unless the node that has both instances cannot keep up with them.
@@ -56,4 +57,39 @@ func TestRestartOfWholeServiceMovesNoInstance(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// G11. The two nodes that return are congested before they reach each other, and the preferred one stays down.
+func TestCongestedMajorityCommitsWithinTwoSecondsOfRestartWithoutPreferredNode(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		others := f.listOtherMachines(preferred)
+		f.callAllInstancesFor(time.Second)
+		defer preferred.BeginOutage()()
+		repair := setLinkStates(others[0], others[1], network.LinkDown, network.LinkDown)
+		for _, m := range f.machines {
+			m.TickDelay = 20 * time.Millisecond
+			m.Kill()
+		}
+		f.Sleep(15 * time.Second)
+		repair()
+		if err := f.WaitUntil(time.Minute, func() error { return checkResponding(others[0], others[1]) }); err != nil {
+			return err
+		}
+		return f.WaitUntil(crashStallTimeout, func() error {
+			if f.findActivation(soleInstance) == nil {
+				return errors.New("no node runs the instance")
+			}
+			return nil
+		})
+	})
+}
+
+func checkResponding(observer, peer *machine) error {
+	for _, node := range observer.Process.Node.GetStats().Membership.Nodes {
+		if node.Node == peer.Name && node.Responding {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s has no report of %s", observer.Name, peer.Name)
 }
