@@ -26,6 +26,10 @@ const (
 	// That time counts twice while the waits for the network and the processor exceed their threshold by queueFactor. Such a queue
 	// keeps growing, and delays the handover itself.
 	queueFactor = 4
+	// A tick in which the round trip has grown by 1/growthDivisor counts growthWeight times more. The link's queue will soon overflow, and
+	// the handover would then wait for retransmissions.
+	growthDivisor = 8
+	growthWeight  = 3
 	// A tick that is minInterruption late, a stalled log and a failover are interruptions. They count once two are less than
 	// interruptionMemory apart, with the length of the shorter one divided by interruptionDivisor.
 	minInterruption     = 500 * time.Millisecond
@@ -97,7 +101,9 @@ type health struct {
 	interruptedAt time.Duration
 	// slowTime rises while the node is slow and falls otherwise, between 0 and slownessTimeout.
 	slowTime time.Duration
-	cpuProbe cpuProbe
+	// peakRoundTrip is the latest RoundTrip that has counted as growth. It is 0 while slowTime is.
+	peakRoundTrip time.Duration
+	cpuProbe      cpuProbe
 }
 
 // GetHealth returns the node's score and the verdict, as of the latest tick.
@@ -142,9 +148,24 @@ func (n *Node) tickHealth(now, tickDelay time.Duration) {
 	} else if IsMuchLonger((h.RoundTrip+h.CPUQueueing)/queueFactor, h.ReferenceScore) {
 		step += n.getTickInterval()
 	}
-	h.slowTime = min(max(h.slowTime+step, 0), slownessTimeout)
+	if isSlower && h.recordRoundTripGrowth() {
+		step += growthWeight * n.getTickInterval()
+	}
+	if h.slowTime = min(max(h.slowTime+step, 0), slownessTimeout); h.slowTime == 0 {
+		h.peakRoundTrip = 0
+	}
 	h.IsSlow = h.slowTime == slownessTimeout || h.IsSlow && h.slowTime > 0
 	n.tickCPUProbe(now, isSlower)
+}
+
+// recordRoundTripGrowth reports whether the queue of the node's link has grown again. One step, as from a changed route, is no growth.
+func (h *health) recordRoundTripGrowth() bool {
+	previous := h.peakRoundTrip
+	if h.RoundTrip <= previous+previous/growthDivisor || h.RoundTrip < h.Score*3/4 {
+		return false
+	}
+	h.peakRoundTrip = h.RoundTrip
+	return previous != 0
 }
 
 func (n *Node) updateScore(now time.Duration) {

@@ -179,3 +179,31 @@ func TestCommitsReturnToNearFollowerAfterItsRestart(t *testing.T) {
 		return f.checkServiceFor(10*time.Second, 20*time.Millisecond, 0)
 	})
 }
+
+// The round trip grows like the queue of a link that carries slightly less than its load.
+func TestLeaderLeavesBeforeQueueOfItsLinkOverflows(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		defer preferred.MessageFaults.Heal()
+		f.callAllInstancesFor(2 * time.Second)
+		for roundTrip := 80 * time.Millisecond; !preferred.Process.Node.GetStats().Health.IsSlow; roundTrip += 20 * time.Millisecond {
+			if roundTrip > 300*time.Millisecond {
+				return fmt.Errorf("the node is not slow at a round trip of %s", roundTrip)
+			}
+			preferred.MessageFaults.SetRoundTrip(roundTrip)
+			f.callAllInstancesFor(200 * time.Millisecond)
+		}
+		return nil
+	})
+}
+
+func TestShortStepOfRoundTripMovesNothing(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		f.callAllInstancesFor(2 * time.Second)
+		repair := newSlowLinkFault(200 * time.Millisecond).inject(preferred)
+		f.callAllInstancesFor(1500 * time.Millisecond)
+		repair()
+		return f.checkServiceFor(10*time.Second, time.Second, 0)
+	})
+}
