@@ -113,8 +113,8 @@ func (t *contactTable) admitTick(timeoutFactor int) bool {
 
 func (t *contactTable) notePause() { t.pauseEnd = t.tick + watchTicks }
 
-// SetSlow says whether this node is much slower than its replicas. Its peers then take its unresponsiveness for congestion, which its own timeout
-// factor shows only later.
+// SetSlow says whether this node's link or processor is much slower than those of its replicas. Its peers then take its unresponsiveness
+// for congestion, which its own timeout factor shows only later.
 func (m *Mux) SetSlow(isSlow bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -79,7 +79,7 @@ func (n *Node) checkLinks() {
 		}
 	}
 	var failedPeers []mux.Peer
-	n.mux.SetSlow(h.slowScore.IsSlow)
+	n.mux.SetSlow(h.delaysFrames)
 	h.report.Contacts, failedPeers = n.mux.CheckContacts(reports, max(n.timeoutFactor, 1), n.isQuiescent)
 	failedPeers = slices.DeleteFunc(slices.Clone(failedPeers), func(peer mux.Peer) bool { // Its probes wait behind the pieces.
 		m := n.members.findReporting(peer.Target)

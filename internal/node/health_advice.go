@@ -32,8 +32,9 @@ func (n *Node) explainHealth() string {
 		return fault + " It keeps its instances until the service's move budget has recovered."
 	case fault != "":
 		return fault + " Its instance cannot move, because it uses Open."
-	case h.slowScore.IsSlow && h.report.Penalty > 0 && n.awaitsIdleHost():
-		return "Other nodes run this node's instances until its host has idle CPU time, because of an earlier fault. " + describeSlowness(h.slowScore)
+	case h.slowScore.IsSlow && h.report.Penalty > 0 && h.isHoldExtended && n.getTime() < h.busyHoldEnd: // Each busy moment restarts a countdown.
+		return fmt.Sprintf("Other nodes run this node's instances until its host has idle CPU time for %s, because of an earlier fault. %s",
+			max(h.idleDelay, minIdleDelay).Round(time.Second), describeSlowness(h.slowScore))
 	case h.slowScore.IsSlow && h.report.Penalty > 0:
 		return fmt.Sprintf("Other nodes run this node's instances for another %s, because of an earlier fault. %s",
 			n.getHealthStats().AvoidedFor.Round(time.Second), describeSlowness(h.slowScore))

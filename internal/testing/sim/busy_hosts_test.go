@@ -65,6 +65,28 @@ func TestInstanceReturnsToStarvedNodeOnlyOnceItsHostHasIdleTime(t *testing.T) {
 	})
 }
 
+func TestStarvedNodeShowsNoCountdownWhileItsHostIsBusyOnAndOff(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		f.callAllInstancesFor(time.Second)
+		repair := newSlowCPUFault(600).inject(preferred)
+		f.callAllInstancesFor(slowLeaderTimeout)
+		repair()
+		preferred.IdleShare, preferred.TickDelay = 0.1, 10*time.Millisecond
+		f.callAllInstancesFor(time.Minute)
+		for second := range 30 {
+			if preferred.IdleShare = 0; second%12 < 6 {
+				preferred.IdleShare = 0.5
+			}
+			f.callAllInstancesFor(time.Second)
+			if err := checkProblem(preferred, "until its host has idle CPU time"); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // Three nodes that share no group stand for those of one host, which becomes idle for all of them at once.
 func TestStarvedNodesReturnOneAfterAnother(t *testing.T) {
 	runFleetScript(t, callkernel.Service{Name: "trucks"}, 15, func(f *fleet) error {
