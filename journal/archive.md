@@ -9,14 +9,14 @@ SQLite's WAL know nothing of leaders, so they cannot continue across a failover.
 ## Decisions
 
 The leader of each instance reads committed entries through a cursor on its replication log, and stores them as immutable objects. The commit path
-only notes the time of each commit.
+only adds the time of each commit.
 
 | Decision | Alternative | Why |
 |---|---|---|
 | An object's name has its history and indexes, and a reader chooses a path through the objects | A lease, or conditional writes of one head object | Two leaders store the same committed entries, so a deposed one adds only duplicates. A store needs only put, get, list and delete |
 | Every replica keeps the log that is not archived, up to 128 MiB. Then there is a reported gap and a new base | A queue on the leader; or calls that wait | A successor continues without a base copy, and the disk stays bounded |
 | A base is the snapshot that a new replica gets, completed by the log | A read transaction | It holds back no checkpoint, however slow the store is |
-| A commit's time is an upper bound, noted when the leader commits it | A time in each entry | The log and the messages between nodes keep their formats |
+| An entry before each change has its time, and looks like a change that was never completed | A time inside the change's entry; or [only in memory](#times-in-memory) | The log and the messages between nodes keep their formats, so it needs no gate |
 | Each node stores a mark every two intervals | An empty segment of each idle instance | One request per node shows that an idle instance is complete, or that its end is lost |
 | Histories are ordered by an ordinal in the archive | The generation of the database | Development mode and a manual restore do not increase the generation |
 | Retention uses the store's clock too | The node's clock alone | One wrong clock cannot empty the archive |
@@ -34,6 +34,22 @@ The scenario `archive` restores random times and compares each result with the c
   brings back an expired manifest. No wrong state results, so the scenario accepts either error there.
 
 It detects three mutations of the archive. A fourth, which stores a manifest before the commits that complete its base, went undetected in 2,000 seeds.
+
+## Times in memory
+
+At first each node noted when it learned of a commit, which was meant to be late by at most the last second before a failover. A model tester compared
+restores with what clients had seen, on real processes, and found states that lacked up to 4 s of confirmed commits, with exit code 0, in three of four runs.
+The archive had failed for up to 6 s, and a node that had restarted or been cut off then stored the backlog, all with the time of its return. That has no bound:
+after an hour with wrong credentials, and the deploy that corrects them, each time of that hour gave the state of its beginning.
+The simulator missed it, because it bounds a restore from below only by what the archive had at that time.
+
+| Option | Why not |
+|---|---|
+| Refuse a time before a commit whose time is uncertain | It refuses each outage of the nodes too, and the hour stays unavailable |
+| A time entry only every 100 ms | The log can be trimmed between it and its changes |
+| A field in the change's entry | b445def9 would read it as a part of the change |
+
+So each change has an entry of 9 bytes before it, in the same proposal and message. A service without an archive writes none.
 
 ## Measurements
 

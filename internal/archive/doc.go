@@ -15,8 +15,8 @@
 //     a deposed leader and its successor, store overlapping truths, and neither needs a lock or a conditional write.
 //  2. Except at the origin of a chain, a segment begins where a stored one ends.
 //  3. The manifest of a base is stored after its pages and after the segments that make it consistent, and is deleted before them.
-//  4. The time of a commit is one at which it had been committed, by the clock of a node. Only the choice of a state and the retention
-//     depend on it.
+//  4. The time of a commit is that of its proposal, by its leader's clock, or a later one if that leader had no archive. Only the choice
+//     of a state and the retention depend on it.
 //
 // names.go has the names of the objects, and object.go their encoding. Encryption hides neither names, sizes nor times, and with a key
 // file, an object that is not encrypted is refused. The directory testdata has a plain and an encrypted archive, which never change.

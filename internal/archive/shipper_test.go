@@ -330,3 +330,26 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 		assert.ErrorContains(t, err, expected)
 	}
 }
+
+func TestCommitsKeepTheirTimesThroughOutageAndRestart(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			s := newTestService(t, nodeCount)
+			s.adjustLimits = func(limits *base.Limits) { limits.Replication.SliceBytes = 128 << 10 }
+			s.startNodes()
+			s.waitUntilArchived()
+			s.store.isFull.Store(true)
+			var times []time.Time
+			for _, bodyBytes := range []int{10, 100 << 10, 700 << 10, 10} { // One part, several parts and several slices.
+				times = append(times, s.insertRow(bodyBytes))
+			}
+			s.stopNodes()
+			s.store.isFull.Store(false)
+			s.startNodes()
+			s.waitUntilArchived()
+			for index, at := range times {
+				s.requireRowCount(index+1, at)
+			}
+		})
+	}
+}

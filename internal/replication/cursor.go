@@ -27,16 +27,19 @@ type Cursor struct {
 	dataVersion uint64
 }
 
-// TimedChange is a committed change, or a slice of one, with the time at which this node learned of its commit.
+// TimedChange is a committed change, or a slice of one, with the time of its commitTime.
 type TimedChange struct {
 	Change
 	Time base.Instant
 }
 
-// commitTime is when this node learned of the commit of the change that ends at index.
+// commitTime belongs to the change that ends at index. Its monotonic time is when this node learned of the commit, which after a restart or a
+// partition can be much later. So its wall time is that of the proposal, by the leader's clock.
 type commitTime struct {
 	index uint64
 	time  base.Instant
+	// isUpperBound says that the log lacks the time of the proposal, because it was trimmed or its leader had no archive.
+	isUpperBound bool
 }
 
 // LogRange describes the committed entries that a Cursor can read: those after Base, up to and including CommitIndex.
@@ -162,14 +165,30 @@ func (c *Cursor) selectEntries(after uint64, maxBytes int) (entries []*raftpb.En
 	return entries, times, nil
 }
 
-// recordCommitTime follows the commit of a change.
-func (g *group) recordCommitTime() {
-	if g.node.options.IsArchived {
-		g.log.commitTimes = append(g.log.commitTimes, commitTime{g.changeIndex, g.node.scheduler.Now()})
+// recordCommitTime must see each committed entry in order.
+func (g *group) recordCommitTime(entry *raftpb.Entry) {
+	if !g.node.options.IsArchived {
+		return
 	}
+	l := &g.log
+	if hasFlag(entry, isTime) {
+		l.timeEntry = entry
+	}
+	if !completesChange(entry) {
+		return
+	}
+	recorded := commitTime{index: entry.GetIndex(), time: g.node.scheduler.Now(), isUpperBound: true}
+	if proposedAt, isValid := parseTimeEntry(l.timeEntry); isValid && l.timeEntry.GetTerm() == entry.GetTerm() {
+		recorded.time.Wall, recorded.isUpperBound = proposedAt, false
+		// A restore stops at the first commit that follows its time, so a late bound would hide this one.
+		for offset := len(l.commitTimes) - 1; offset >= 0 && l.commitTimes[offset].isUpperBound; offset-- {
+			l.commitTimes[offset].time.Wall = min(l.commitTimes[offset].time.Wall, proposedAt)
+		}
+	}
+	l.commitTimes, l.timeEntry = append(l.commitTimes, recorded), nil
 }
 
-// findCommitTime returns a time at which the entry index had been committed. That is the present for an entry that came in a snapshot.
+// findCommitTime returns a time at which the entry index had been proposed. That is the present for an entry that came in a snapshot.
 func (g *group) findCommitTime(index uint64) base.Instant {
 	if offset := g.log.searchCommitTimes(index); offset < len(g.log.commitTimes) {
 		return g.log.commitTimes[offset].time

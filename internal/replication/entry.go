@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -51,13 +52,17 @@ const (
 	isReference
 	// isComplete says that the change of a large part is committed. It is set on the way to a changeAssembler.
 	isComplete
+	// isTime marks an entry whose data is the time at which the next change was proposed. It also has isFirstPart, so for all but
+	// a Cursor it is a change that was never completed.
+	isTime
 )
 
 const (
 	// minCompressedBytes excludes the parts whose cost is in their sync and their packet, not in their bytes.
 	minCompressedBytes = 4 << 10
 	// maxPartBytes is far above any Limits.ChunkBytes.
-	maxPartBytes = 1 << 20
+	maxPartBytes   = 1 << 20
+	timeEntryBytes = 1 + 8
 )
 
 // splitChange returns the entries of a change or of one slice of it, whose data it appends to buffer.
@@ -92,6 +97,17 @@ func appendPart(buffer []byte, flags byte, data []byte) []byte {
 		}
 	}
 	return append(append(buffer, flags), data...)
+}
+
+func newTimeEntry(proposedAt base.WallTime) *raftpb.Entry {
+	return &raftpb.Entry{Data: binary.BigEndian.AppendUint64(append(make([]byte, 0, timeEntryBytes), isFirstPart|isTime), uint64(proposedAt))}
+}
+
+func parseTimeEntry(entry *raftpb.Entry) (proposedAt base.WallTime, isValid bool) {
+	if !hasFlag(entry, isTime) || len(entry.GetData()) < timeEntryBytes {
+		return 0, false
+	}
+	return base.WallTime(binary.BigEndian.Uint64(entry.GetData()[1:])), true
 }
 
 func isConfiguration(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }

@@ -23,6 +23,8 @@ type memoryLog struct {
 	incompleteStart position
 	// commitTimes has an element for each change from base on that was committed with Options.IsArchived.
 	commitTimes []commitTime
+	// timeEntry is the latest committed entry with isTime, until a change has taken its time, or nil.
+	timeEntry *raftpb.Entry
 }
 
 func (l *memoryLog) getLast() position {

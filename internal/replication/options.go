@@ -27,7 +27,7 @@ type Options struct {
 	// group, may have changed. It must not block or call the Node.
 	Notify func()
 	Limits base.ReplicationLimits
-	// IsArchived records the time of each commit, and keeps its entries until a Cursor has released them.
+	// IsArchived stores the time of each change in the log, and keeps its entries until a Cursor has released them.
 	IsArchived bool
 }
 
