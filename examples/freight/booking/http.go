@@ -7,12 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/callkernelhttp"
 )
 
-const maxRequestBytes = 4096
+const (
+	maxRequestBytes     = 4096
+	outcomePollInterval = 50 * time.Millisecond
+)
 
 // NewHandler returns the customers' HTTP API. Every request can safely be repeated, at this node or any other.
 //
@@ -160,7 +164,7 @@ func streamStatus(ctx context.Context, node *callkernel.Node, w http.ResponseWri
 		switch {
 		case err != nil:
 		case status.State.IsFinal():
-			booking, err = queryOwner(ctx, node, booking.Request.ID)
+			booking, err = waitForOutcome(ctx, node, booking.Request.ID, status.CallID)
 		case status.CancelRequested:
 			booking.Status = Status{State: StateCancelling}
 		default:
@@ -174,4 +178,20 @@ func streamStatus(ctx context.Context, node *callkernel.Node, w http.ResponseWri
 		}
 	}
 	return nil
+}
+
+// waitForOutcome returns the booking once it has the outcome of the finished call callID, or has been re-driven. The OnResult hook
+// usually commits with the call's final state, but later if it has failed or the process has crashed repeatedly.
+func waitForOutcome(ctx context.Context, node *callkernel.Node, id string, callID callkernel.CallID) (Booking, error) {
+	for {
+		booking, err := queryOwner(ctx, node, id)
+		if err != nil || booking.State.IsFinished() || booking.CallID != callID {
+			return booking, err
+		}
+		select {
+		case <-ctx.Done():
+			return booking, ctx.Err()
+		case <-time.After(outcomePollInterval):
+		}
+	}
 }
