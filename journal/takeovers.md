@@ -10,7 +10,7 @@ served 7.6 s after the kill. A temporary patch logged each node's CPU time, hand
 - 100 polling callers sent each surviving node 400 control frames in the first 0.5 s, of which it had 50 ms of CPU time.
 - Each peer sent five Hellos, where two are needed.
 
-The rules that replaced this are in [nodes](../internal/mux) and [protocol](../docs/protocol.md).
+The rules that replaced this are in [package mux](../internal/mux) and [protocol](../docs/protocol.md).
 
 ## Each change
 
