@@ -104,6 +104,9 @@ func (r *queryRoute) addTo(h *handler) error {
 }
 
 // ExposeQuery lets clients run query, at the owner of the key that getRoutingKey derives from a request.
+//
+// An error of the handler that has a code gets status 422, unless the code has a status of its own, as invalid_argument and
+// permission_denied do.
 func ExposeQuery[Req, Resp any](query *callkernel.Query[Req, Resp], getRoutingKey func(Req) string) Route {
 	route := &queryRoute{name: query.String(), types: getPayloadTypes[Req, Resp]()}
 	if getRoutingKey != nil {

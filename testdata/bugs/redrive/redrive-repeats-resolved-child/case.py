@@ -1,4 +1,4 @@
-"""Follows "An instance is lost for good" of docs/operations.md for trucks-1. No command has --force."""
+"""Follows "Retire an instance" of docs/recovery.md for trucks-1. No command has --force."""
 import shutil
 
 from harness import IS_CONTROL, wait_or_raise

@@ -1,4 +1,4 @@
-"""Follows "Remove an instance" in docs/operations.md. The nodes reload the last directory in the order of their names, and the removed
+"""Follows the steps of `callkernel drain --help`. The nodes reload the last directory in the order of their names, and the removed
 node is the first. In the control it is the last. Clients then commit calls through Node.GetKernel at the remaining nodes."""
 import os, signal, time
 

@@ -7,7 +7,7 @@ from harness.services.ledger import INSTANCE, Cluster, build_query, set_up_case
 
 set_up_case()
 ENDLESS_QUERY = "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT count(*) FROM numbers"
-MAX_LOG_MIB = 200  # docs/replication.md says "at most about 130 MiB".
+MAX_LOG_MIB = 200  # docs/operations.md allows 130 MiB.
 
 
 def get_log_mib(cluster, node):

@@ -30,7 +30,7 @@ def start_services(payment_nodes, shards=None):
     assert all(submit_charges(pod, create_keys(100), 20, IsKeyless=not shards) == 100 for pod in list_pods("booking"))
 
 def remove_instance(name):
-    """Follows "Remove an instance" in docs/operations.md, and deletes the disk after Shutdown has returned nil."""
+    """Follows the steps of `callkernel drain --help`, and deletes the disk after Shutdown has returned nil."""
     assert wait_until(lambda: run_cli_with_tls("drain", name).returncode == 0, 60)
     set_listed_nodes([pod.name for pod in list_pods("payments") if pod.name != name])
     assert pods[name].delete() == 0, f"Shutdown of {name} returned an error"

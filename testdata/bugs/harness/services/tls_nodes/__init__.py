@@ -17,7 +17,7 @@ CASE_TIMEOUT_SECONDS = 600
 LISTED_PAYMENTS = {"name": "payments", "instances": 1}
 DNS_PAYMENTS = {**LISTED_PAYMENTS, "dns": "payments.test.:7000", "admin_port": 7100}
 SINGLE_BOOKING, SINGLE_PAYMENTS = ({"name": name, "replicas": 1} for name in ("booking", "payments"))
-BATCH_MAGIC, MAGIC_OFFSET = b"\xc7LOG", 32  # See "Formats" in docs/replication.md.
+BATCH_MAGIC, MAGIC_OFFSET = b"\xc7LOG", 32  # See internal/replication/log_format.go.
 all_nodes = []
 dns_records = {}  # Maps a name's first label, or (label, client address), to a list of nodes.
 
