@@ -836,3 +836,52 @@ The model tester `tester`, which did not write the change, read it with the log 
 | `runs-of-b445def9-charge-once` accepts a suspended `plain-handled` run | Looser for that shape, and right. It needs the message that an earlier release has saved the error of `dock`, and exactly the effect `account`, so a second charge still fails. Like the three other shapes, it trusts that message: a release that wrongly blamed b445def9 would pass |
 | The exemption of the three other shapes | Stricter. The message must now name the step `card` |
 | `TestEachRunOfCIFailsWithoutCoverage` matches `run_independent_step` | As strict. Every scenario that `.ci/run` lists has that prefix |
+
+## The tests that went with shard moves
+
+A model reviewer, who had written none of the changes, read the deleted and rewritten tests against b445def9. For each behaviour that still exists it planted a bug.
+Thirteen of those bugs were in one build, and the tests of `protocol`, `store`, `node`, `replay`, `apitest` and `callkerneltest` noticed only one. The run of `integration` timed out on a saturated
+machine, and shows nothing. No deletion hid a fault of the product. The restored tests were each seen failing with their bug, and have no second reader.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| `handoff_*_test.go`, package `handoff`, `schedule_handoff_test.go`, `schedule_shard_move_test.go` | Forced: nothing claims, releases or admits any more. **Less coverage** of the answer to a claim, which a sibling of b445def9 still sends during an upgrade | `TestShardReportHasOwnedShardsAndEarlierKeys` |
+| `shard_release_test.go`, `shard_assignment_test.go` | Forced for four tests. The other three remain | |
+| `former_owners_test.go`, `moved_keys_test.go` | **Less coverage.** Only scripts reached a former owner's answer, and `HasKeysThrough` had no test. A wrong answer there repeats an idempotency key | That test, `TestHasKeysThroughFindsKeyInLogAndInTable` and `TestOnlyClaimEndsDrainOfItsSender`. `key-repeats-after-shard-move` requires a conflict at the former owner again |
+| `TestFormerOwnerStoresNoNewIdempotencyKey`, `released_shard_test.go` | **Less coverage.** An instance still refuses the keys, queries and schedules of a shard that its database lacks. Only the refusal of a call had a test | `TestInstanceWithoutStoredShardAcceptsNeitherItsKeysNorItsSchedules`, `TestInstanceRefusesCallsAndQueriesOfShardThatItsDatabaseLacks` |
+| `TestRetiredOwnersTicksAreNotRepeated` | Forced, but no other test showed that ticks of lost commits are skipped, which a recovery still does | `TestRecoveryRepeatsNoTickOfLostCommits` |
+| The scripts of `handoff`, `windows`, `moves` and `clients` | Eleven assert the refusal of a move or a drain in place of their workloads, which is forced. The others were only moved or changed with other rules | |
+| `redrive_steps_test.go` | Forced. No cause is guessed from a text, and the history with an undone step before a standing one is refused, which two new tests require. `history_test.go` has the renamed step | |
+| `removal_test.go`, `call_options_test.go` | Forced: a drained name is final, and no shard moves. `ForceDrain` replaces `Drain` for an owner, and a new test requires that refusal | |
+| `second_deployment_test.go` | Stricter. A second deployment gets no call at all, and the history is checked. The partly fenced deployment can no longer arise | |
+| `check_deployment.go` | Stricter: its exemptions are gone, and each removal must refuse a move | |
+
+## Checks that changed from 1c1c1823 to a53895c3
+
+The same model reviewer read every changed test, script and mutation. Nearly all are renames.
+
+| Change | Verdict |
+|---|---|
+| `TestOperatorQueryStartsRepairOfDamagedReplica` waits for a checkpoint | Stricter. It establishes its premise, and requires the text in the file |
+| The mutations follow moved code, and run with `-vet=off` | As strict. A finding of `vet` can no longer count as a detection |
+| `.ci/run` continues after a failed step | As strict. Each lane returns its number of failures |
+
+## Checks that changed after a53895c3
+
+The same model reviewer read these changes, and the product's changes beside them.
+
+| Change | Verdict |
+|---|---|
+| All 484 reproductions run on one harness (c9fbb95b) | As strict. A script compared the tokens of each case, and the timeout, the kind and the signal of each wait and stop. The shared programs were compared only by their constants, options and commands, and lost none that a case uses. Stricter in that only a verdict passes |
+| `TestDeletedArchiveGetsAnotherBase` deletes at any time again (96e68367) | Stricter. But the fix **panicked** if a listing had no base and the manifest was readable just afterwards. `TestArchiveContinuesAfterListingThatOmitsItsBase` failed until that was fixed |
+| `fillAdmission` has a timeout of 24 hours instead of one (0b973ab9) | As strict. Its handlers report an hour, which would now leave no delay |
+| The audit's disks and commands move into packages (b78116b8) | As strict. The code is the same |
+
+`docs/guarantees.md` was shortened by a sixth. G1 to G11 are unchanged, and each limit is still there. One had lost the stalled device, which is restored.
+Since b445def9, only G7 has become narrower, for the outcome that `Wait` returns early. Three entries do not meet the definition of a limit:
+
+| Entry | What it lacks |
+|---|---|
+| A frozen or stalled file system | It is a race, not two histories. It is also a known issue |
+| A lock across a wait with `WithConcurrencyLimit(1)` | A default that protects a long wait. It is also a known issue |
+| A wait on another goroutine with an unrelated context | A default that keeps users from it. It costs only liveness |

@@ -179,3 +179,26 @@ func TestTimerWithUniqueKey(t *testing.T) {
 		return err
 	}), callkernel.ErrInvalidArgument)
 }
+
+func TestRecoveryRepeatsNoTickOfLostCommits(t *testing.T) {
+	ctx, nodes := newCluster(t, "booking-1")
+	node := nodes[0]
+	startNode(node, declareSchedules(0,
+		callkernel.Schedule{Name: "books", Cron: "* * * * * *", Missed: callkernel.FireAllMissed, Overlap: callkernel.AllowOverlap}))
+	waitForTickAfter := func(unixTime int) {
+		kerneltest.WaitUntil(t, "a later tick has run", func() bool { return node.QueryInt("SELECT count(*) FROM effects WHERE value > ?", unixTime) > 0 })
+	}
+	waitForTickAfter(0)
+	node.Stop()
+	snapshot, backupTime := node.TakeDiskSnapshot(), int(time.Now().Unix())
+	node.Start()
+	waitForTickAfter(backupTime)
+	node.Stop()
+	lossTime := int(time.Now().Unix())
+	node.RollBackDisk(snapshot)
+	_, err := callkernel.Recover(ctx, node.Config, callkernel.RecoverOptions{Force: true})
+	require.NoError(t, err)
+	node.Start()
+	waitForTickAfter(lossTime)
+	require.Zero(t, node.QueryInt("SELECT count(*) FROM effects WHERE value > ? AND value <= ?", backupTime, lossTime))
+}

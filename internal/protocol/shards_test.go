@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,21 +16,29 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
-// keyQueryCounter counts the key queries that are sent on it, and delivers no frame.
-type keyQueryCounter struct {
+// shardMessageRecorder records the key queries and shard reports that are sent on it, and delivers no frame.
+type shardMessageRecorder struct {
 	*testConn
-
 	queryCount int
+	reports    []wire.ShardReport
 }
 
-func (c *keyQueryCounter) Send(data []byte) {
+func (c *shardMessageRecorder) Send(data []byte) {
 	frame, err := wire.DecodeFrame(slices.Clone(data))
 	c.node.pair.require(err == nil, "DecodeFrame: %v", err)
 	for _, message := range frame.Messages {
 		if query, isQuery := message.(*wire.ShardQuery); isQuery && query.IsKeyQuery {
 			c.queryCount++
+		} else if report, isReport := message.(*wire.ShardReport); isReport {
+			c.reports = append(c.reports, *report)
 		}
 	}
+}
+
+func (n *testNode) recordShardMessages() *shardMessageRecorder {
+	conn := &shardMessageRecorder{testConn: n.getSession().conn.(*testConn)}
+	n.getSession().outbox = sessionstate.NewOutbox(conn, &n.machine.outputs.frame)
+	return conn
 }
 
 func TestKeyQueryIntervalFollowsLongerRetention(t *testing.T) {
@@ -43,8 +52,7 @@ func TestKeyQueryIntervalFollowsLongerRetention(t *testing.T) {
 			pair.settle()
 			n, m := pair.callee, pair.callee.machine
 			m.limits.Retention, m.limits.IdempotencyKeyRetention = retentions.calls, retentions.keys
-			conn := &keyQueryCounter{testConn: n.getSession().conn.(*testConn)}
-			n.getSession().outbox = sessionstate.NewOutbox(conn, &m.outputs.frame)
+			conn := n.recordShardMessages()
 			formerOwner := record.FormerOwner{Instance: "caller"}
 			formerOwner.Shards.Add(5)
 			pair.commit(n, func() { m.editMeta().Keys.FormerOwners = []record.FormerOwner{formerOwner} })
@@ -123,6 +131,73 @@ func TestInstanceServesTheShardsThatItsDatabaseStores(t *testing.T) {
 				require.Equal(t, expected.Contains(shard), m.checkShard(shard) == nil, "shard %d", shard)
 			}
 		})
+	}
+}
+
+func TestInstanceWithoutStoredShardAcceptsNeitherItsKeysNorItsSchedules(t *testing.T) {
+	const key = "key"
+	for stored, isOwner := range map[string]bool{"0-1023": true, strconv.Itoa(directory.GetShard(key) ^ 1): false} {
+		pair := newTestPair(ShortHandler)
+		m, shards := pair.callee.machine, parseShards(t, stored)
+		pair.assignShards(t, "0-1023", "")
+		pair.commit(pair.callee, func() { m.editMeta().Shards = record.ShardState{IsTracked: true, Held: shards, Owned: shards} })
+		isAccepted, _ := m.CheckSubmission(&Draft{}, &CallRequest{Method: testMethod, IdempotencyKey: key}, nil)
+		require.Equal(t, isOwner, isAccepted, stored)
+		require.Equal(t, isOwner, m.ownsSchedules(), stored)
+	}
+}
+
+// keyStorage has one idempotency key, which was saved while keyID was the highest record id.
+type keyStorage struct {
+	*memoryStorage
+	keyID base.RecordID
+}
+
+func (s keyStorage) HasKeysThrough(id base.RecordID) bool { return s.keyID <= id }
+
+// A sibling of release b445def9 claims each shard that no report holds, and every sibling forgets a former owner that reports no keys.
+func TestShardReportHasOwnedShardsAndEarlierKeys(t *testing.T) {
+	const releasedAfter = 10
+	for name, test := range map[string]struct {
+		owned, siblingShards, released, expectedHeld string
+		keyID                                        base.RecordID
+		expectsKeys                                  bool
+	}{
+		"owner":          {owned: "0-511", siblingShards: "512-1023", expectedHeld: "0-511"},
+		"schedule owner": {expectedHeld: "0"},
+		"earlier key":    {owned: "0-9", siblingShards: "10-1023", released: "10-511", expectedHeld: "0-9", keyID: releasedAfter, expectsKeys: true},
+		"later key":      {owned: "0-9", siblingShards: "10-1023", released: "10-511", expectedHeld: "0-9", keyID: releasedAfter + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(ShortHandler)
+			pair.startCall()
+			pair.settle()
+			n, m, owned, released := pair.callee, pair.callee.machine, parseShards(t, test.owned), parseShards(t, test.released)
+			pair.assignShards(t, test.owned, test.siblingShards)
+			pair.commit(n, func() {
+				m.editMeta().Shards = record.ShardState{IsTracked: true, Held: owned, Owned: owned}
+				m.editMeta().Keys = record.KeyOwnership{Released: released, ReleasedAfter: releasedAfter}
+			})
+			m.storage = keyStorage{n.storage, test.keyID}
+			n.getSession().channel.Service = "callee" // The only session represents a sibling from here on.
+			conn := n.recordShardMessages()
+			pair.commit(n, func() { m.receiveShardQuery(n.getSession(), &wire.ShardQuery{Nonce: 7}) })
+			require.Equal(t, []wire.ShardReport{{
+				Nonce: 7, Held: parseShards(t, test.expectedHeld), Instances: []string{"caller"}, Released: released, HasKeys: test.expectsKeys,
+			}}, conn.reports)
+		})
+	}
+}
+
+func TestOnlyClaimEndsDrainOfItsSender(t *testing.T) {
+	for isKeyQuery, expected := range map[bool]wire.DrainState{true: wire.Drained, false: wire.NotDrained} {
+		pair := newTestPair(ShortHandler)
+		pair.startCall()
+		pair.settle()
+		n, m := pair.callee, pair.callee.machine
+		pair.commit(n, func() { m.storeDrainState(n.getSession().channel, wire.Drained) })
+		pair.commit(n, func() { m.receiveShardQuery(n.getSession(), &wire.ShardQuery{IsKeyQuery: isKeyQuery}) })
+		require.Equal(t, expected, n.getSession().channel.Drain, "IsKeyQuery=%t", isKeyQuery)
 	}
 }
 

@@ -145,3 +145,18 @@ func TestKeyFromFutureDoesNotKeepLaterKeys(t *testing.T) {
 	s.advanceTime(year)
 	s.requireNoKeys()
 }
+
+func TestHasKeysThroughFindsKeyInLogAndInTable(t *testing.T) {
+	const year, keyID = 365 * 24 * time.Hour, 10
+	s := openTestStore(t, nil)
+	require.False(t, s.HasKeysThrough(keyID))
+	s.SaveKey("key", record.KeyRecord{CallID: base.CallID{Epoch: 1, Counter: keyID}}, s.now.Add(year))
+	s.commitCalls()
+	for _, table := range []string{"callkernel_key_log", "callkernel_keys"} {
+		require.EqualValues(t, 1, s.queryInt(`SELECT count(*) FROM `+table), table)
+		require.True(t, s.HasKeysThrough(keyID), table)
+		require.False(t, s.HasKeysThrough(keyID-1), table)
+		s.reopen()
+		s.advanceTime(s.limits.IdempotencyKeyRetention + time.Hour) // A key from the future leaves the log.
+	}
+}

@@ -97,6 +97,9 @@ func executeOperation(ctx context.Context, node *ck.Node, operation, key string)
 	case "hold":
 		id, err := hold.Submit(ctx, node, key, key, ck.WithRoutingKey(key))
 		return id.String(), err
+	case "charge-other-request":
+		id, err := charge.Submit(ctx, node, key, "other", ck.WithRoutingKey(key))
+		return id.String(), err
 	case "charge":
 		id, err := charge.Submit(ctx, node, key, key, ck.WithRoutingKey(key))
 		if err == nil {

@@ -239,6 +239,7 @@ def upgrade_after_move(cluster):
     moved_key = next(key for service, _, key in cluster.call_ids if service == "payments" and key not in remaining_keys)
     check_condition("error" in cluster.send_request("payments-1", "charge", moved_key, timeout=2), "a Submit has not waited for the former owner")
     cluster.start_nodes(["payments-2"])
+    check_text("idempotency_conflict", cluster.send_request("payments-1", "charge-other-request", moved_key).get("error"))
     cluster.submit_calls("payments-1", "charge")
     cluster.check_rows(get_moved_owner)
 
