@@ -58,15 +58,16 @@ func (i *injection) takeOverAfterEarlyResults(ctx context.Context, signal syscal
 	readOutcomes := func() error {
 		return i.load.readOutcomes(ctx, listOutcomes(), drawDuration(i.random, 2*time.Second, 4*time.Second))
 	}
-	waitForOutcomes := func() error { return sleep(ctx, 400*time.Millisecond) }
+	waitForOutcomes := func() error {
+		err := sleep(ctx, 400*time.Millisecond)
+		log.Printf("%d waits have returned at %s", len(listOutcomes()), i.victim[0].Name)
+		return err
+	}
 	return runSteps(
 		func() error { return sleep(ctx, 150*time.Millisecond) },
 		func() error {
 			return i.network.runWithRules(ctx, rules, i.buildOutage(minority, func() error {
-				return runSteps(buildStep(i.peers, (*host).resume), waitForOutcomes, func() error {
-					log.Printf("%d waits have returned at %s", len(listOutcomes()), i.victim[0].Name)
-					return nil
-				}, readOutcomes, secondFault, readOutcomes)
+				return runSteps(buildStep(i.peers, (*host).resume), waitForOutcomes, readOutcomes, secondFault, readOutcomes)
 			}))
 		},
 		readOutcomes,

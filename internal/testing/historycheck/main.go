@@ -45,7 +45,7 @@ func main() {
 	flag.Uint64Var(&settings.seed, "seed", 1, "seed of the orders and the faults; the timing differs between runs")
 	flag.DurationVar(&settings.duration, "duration", 3*time.Minute, "minimum duration of the faults of each scenario")
 	flag.IntVar(&settings.orderRate, "rate", 150, "orders per second in each scenario")
-	flag.IntVar(&settings.parallelCount, "parallel", 4, "scenarios that run at once")
+	flag.IntVar(&settings.parallelCount, "parallel", 5, "scenarios that run at once")
 	flag.StringVar(&settings.overlayPath, "overlay", "", "`file` for \"go build -overlay\" that plants a bug in the nodes")
 	flag.BoolVar(&settings.keepsOutput, "keep", false, "keep the records and logs of a run that passes")
 	recordPath := flag.String("check", "", "only check the record at this `path`")
@@ -112,15 +112,14 @@ func checkScenarios(ctx context.Context, settings options, names []string) (_ *v
 	for _, name := range names {
 		group.Go(func() error {
 			start := time.Now()
-			runErr := runInNamespaces(ctx, settings, name)
-			record, err := readRecord(filepath.Join(settings.outputDirectory, name, recordName))
+			record, err := recordInNamespaces(ctx, settings, name)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {
 				err = checkRecord(total, record)
 			}
 			result := "PASS"
-			if err := errors.Join(runErr, err); err != nil {
+			if err != nil {
 				result, failures = "FAIL", errors.Join(failures, fmt.Errorf("%s: %w", name, err))
 			}
 			fmt.Printf("%s %s after %v\n", result, name, time.Since(start).Round(time.Second))
@@ -131,11 +130,11 @@ func checkScenarios(ctx context.Context, settings options, names []string) (_ *v
 	return total, errors.Join(err, failures)
 }
 
-// runInNamespaces runs this command again. When it ends, the kernel ends its processes and removes its mounts and interfaces.
-func runInNamespaces(ctx context.Context, settings options, name string) error {
+// recordInNamespaces runs this command again. When it ends, the kernel ends its processes and removes its mounts and interfaces.
+func recordInNamespaces(ctx context.Context, settings options, name string) (*history.Record, error) {
 	executable, err := os.Executable()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	command := exec.CommandContext(ctx, "unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", executable,
 		"--in-namespaces", settings.outputDirectory, fmt.Sprint("--seed=", settings.seed), fmt.Sprint("--duration=", settings.duration),
@@ -143,7 +142,10 @@ func runInNamespaces(ctx context.Context, settings options, name string) error {
 	command.Stderr = os.Stderr
 	command.Cancel = func() error { return nil } // The terminal signals the scenario too, which thaws its disks before it exits.
 	command.WaitDelay = time.Minute
-	return command.Run()
+	if err := command.Run(); err != nil {
+		return nil, err
+	}
+	return readRecord(filepath.Join(settings.outputDirectory, name, recordName))
 }
 
 func checkRecord(report *verdict.Report, record *history.Record) error {

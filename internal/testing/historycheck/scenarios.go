@@ -34,10 +34,12 @@ var scenarios = map[string]scenario{
 	"early-results": {faults: []faultSet{earlyResultFaults}},
 	"overlap":       {faults: []faultSet{processFaults, networkFaults, slowFaults, diskFaults}, isConcurrent: true},
 	"retention":     {faults: []faultSet{lateDuplicateFaults, earlyResultFaults}, retention: time.Second},
+	"long-outages":  {faults: []faultSet{longFaults}, isConcurrent: true},
+	"rapid":         {faults: []faultSet{rapidFaults}, isConcurrent: true},
 	upgradeScenario: {},
 }
 
-// runScenario runs in new namespaces, and writes the record if it has read the final rows.
+// runScenario runs in new namespaces, and writes the record. After an error, that lacks the final rows.
 func runScenario(ctx context.Context, settings options, name string) error {
 	c := &cluster{options: settings, directory: filepath.Join(settings.outputDirectory, name)}
 	c.load = &load{cluster: c, recentOutcomes: map[string][]outcome{}}
@@ -71,13 +73,10 @@ func runScenario(ctx context.Context, settings options, name string) error {
 	c.load.clients.Go(func() { c.load.startOrders(clientCtx, ordersDone) })
 	err = errors.Join(sleep(ctx, 2*time.Second), injectFaults(clientCtx), sleep(ctx, 2*time.Second))
 	close(ordersDone)
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.collectFinalState(ctx, stopClients)
 	}
-	if err := c.collectFinalState(ctx, stopClients); err != nil {
-		return err
-	}
-	return c.recorder.writeRecord(c.getPath(recordName), c.hosts[0].EventPath)
+	return errors.Join(err, c.recorder.writeRecord(c.getPath(recordName), c.hosts[0].EventPath))
 }
 
 // injectFaults injects the faults of plan in random order until c.duration has passed, and each of them at least once.
