@@ -85,7 +85,8 @@ func Call[Req, Resp any](
 	return id, nil
 }
 
-// codeOptions is the format of the column callkernel_outbox.options. New fields go at its end.
+// codeOptions is the format of the column callkernel_outbox.options. New fields go at its end, and must be optional
+// for the decoder, because the outbox can hold rows of the previous release.
 func codeOptions(c *binenc.Coder, call *protocol.CallRequest) {
 	call.CodeFields(c)
 	binenc.String(c, &call.Instance)

@@ -86,7 +86,8 @@ type CallRequest struct {
 	IgnoresBacklogLimit bool
 }
 
-// CodeFields encodes or decodes the request, for a node that forwards it. Every release reads these fields.
+// CodeFields encodes or decodes the request, for a node that forwards it and for the outbox of callkernelpg.
+// Released nodes read exactly these fields, so a new one goes after them, in each of those two encodings.
 func (r *CallRequest) CodeFields(c *binenc.Coder) {
 	c.MethodName(&r.Method)
 	c.Bytes(&r.Payload)
