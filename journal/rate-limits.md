@@ -69,3 +69,8 @@ With all processes on three shared cores of an AMD EPYC:
 | No faults, `-limit 3000` | 2,807, 2,858, 2,911 | 5 ms, 9 ms | 4 ms, 11 ms |
 
 The rows with faults are from `-faults 72s`, with `-seed 5` and `-seed 7`. Their times include the failovers.
+
+## The limit in the freight example
+
+The example first allowed its provider 200 requests a second. `testbed run freight` offers 530 bookings a second, so it measured that limit: 151 to 157 bookings/s at a p50 of 9 s,
+against 264 to 280 at 0.3 s for b445def9. I first suspected the commit pacer, because the machine was busy. With 2,000, two pairs of runs had 277 and 279 against 278 and 252.

@@ -33,7 +33,7 @@ var (
 var ErrDeclined = callkernel.NewError("card_declined", "the provider declined the card")
 
 // ProviderRequestsPerSecond is what the provider allows for charges and refunds together, from all instances.
-const ProviderRequestsPerSecond = 200
+const ProviderRequestsPerSecond = 2000
 
 type service struct{ provider provider.API }
 
