@@ -1,21 +1,25 @@
-// Package s3server runs SeaweedFS, an S3-compatible server, on loopback for the duration of a test.
+// Package s3server runs SeaweedFS, an S3-compatible server, on loopback for tests.
 package s3server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+	"github.com/gulmarfreight/callkernel/internal/testing/loopback"
 )
 
 // Bucket exists on each server.
@@ -27,47 +31,88 @@ const (
 	secretKey = "test-secret-key"
 )
 
-// StartServer returns the parameters that select the server in a location of package s3archive, and puts its credentials into the environment,
-// so the test cannot be parallel. It skips the test unless the program weed is on PATH.
+// Environment has the variables that give a client the credentials of each server.
+var Environment = map[string]string{"AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": secretKey, "AWS_SESSION_TOKEN": ""}
+
+// StartServer is Start for a test, whose environment gets the credentials, so the test cannot be parallel. It skips the test unless the
+// program weed is on PATH.
 func StartServer(t *testing.T) (parameters string) {
 	t.Helper()
-	program, err := exec.LookPath("weed")
-	if err != nil {
+	if _, err := exec.LookPath("weed"); err != nil {
 		t.Skip("needs weed, the program of SeaweedFS, on PATH")
 	}
-	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
-	t.Setenv("AWS_SESSION_TOKEN", "")
-	directory := t.TempDir()
-	identities := fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`,
-		accessKey, secretKey)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600))
-	host, port, _ := net.SplitHostPort(kerneltest.ReserveAddress(t))
-	args := []string{
-		"server", "-dir=.", "-ip=" + host, "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=256", "-volume.max=100",
-		"-volume.minFreeSpace=1MiB", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0",
-		"-s3.port=" + port, "-master.electionTimeout=500ms", "-master.heartbeatInterval=50ms",
-	}
-	for flag := range strings.FieldsSeq("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc") {
-		_, port, _ := net.SplitHostPort(kerneltest.ReserveAddress(t))
-		args = append(args, "-"+flag+"="+port)
+	for name, value := range Environment {
+		t.Setenv(name, value)
 	}
 	var output bytes.Buffer
-	server := exec.CommandContext(t.Context(), program, args...)
-	server.Dir, server.Stdout, server.Stderr = directory, &output, &output
-	require.NoError(t, server.Start())
+	address, stop, err := Start(t.TempDir(), &output)
+	require.NoError(t, err, "SeaweedFS printed:\n%s", &output)
 	t.Cleanup(func() {
-		if _ = server.Wait(); t.Failed() { // The end of the test's context has killed it.
+		if stop(); t.Failed() {
 			t.Logf("SeaweedFS printed:\n%s", output.Bytes()[max(0, output.Len()-8<<10):])
 		}
 	})
-	address := net.JoinHostPort(host, port)
-	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: region, MaxRetries: 1})
-	require.NoError(t, err)
-	kerneltest.WaitUntil(t, "the S3 server stores an object", func() bool {
-		_ = client.MakeBucket(t.Context(), Bucket, minio.MakeBucketOptions{}) // An earlier attempt may have created it.
-		_, err := client.PutObject(t.Context(), Bucket, "ready", bytes.NewReader(make([]byte, 1<<16)), 1<<16, minio.PutObjectOptions{})
-		return err == nil
-	})
+	return FormatParameters(address)
+}
+
+// FormatParameters returns the parameters that select the server at address in a location of package s3archive.
+func FormatParameters(address string) string {
 	return "?region=" + region + "&endpoint=http://" + address
+}
+
+// Start returns the address of a server that stores its objects in directory, and writes its log to output until stop returns.
+func Start(directory string, output io.Writer) (address string, stop func(), err error) {
+	identities := fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`,
+		accessKey, secretKey)
+	if err := os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600); err != nil {
+		return "", nil, err
+	}
+	portFlags := strings.Fields("s3.port master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc")
+	addresses, release, err := loopback.ReserveAddresses(len(portFlags))
+	if err != nil {
+		return "", nil, err
+	}
+	host, _, _ := net.SplitHostPort(addresses[0])
+	args := []string{
+		"server", "-dir=.", "-ip=" + host, "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=256", "-volume.max=100",
+		"-volume.minFreeSpace=1MiB", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0",
+		"-master.electionTimeout=500ms", "-master.heartbeatInterval=50ms",
+	}
+	for index, flag := range portFlags {
+		_, port, _ := net.SplitHostPort(addresses[index])
+		args = append(args, "-"+flag+"="+port)
+	}
+	server := exec.Command("weed", args...)
+	server.Dir, server.Stdout, server.Stderr = directory, output, output
+	if err := server.Start(); err != nil {
+		release()
+		return "", nil, err
+	}
+	stop = func() {
+		_ = server.Process.Kill() // It may have exited.
+		_ = server.Wait()
+		release()
+	}
+	if err := createBucket(addresses[0]); err != nil {
+		stop()
+		return "", nil, err
+	}
+	return addresses[0], stop, nil
+}
+
+// createBucket returns once the server stores an object in Bucket.
+func createBucket(address string) error {
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: region, MaxRetries: 1})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), kerneltest.Timeout)
+	defer cancel()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		_ = client.MakeBucket(ctx, Bucket, minio.MakeBucketOptions{}) // An earlier attempt may have created it.
+		_, err := client.PutObject(ctx, Bucket, "ready", bytes.NewReader(make([]byte, 1<<16)), 1<<16, minio.PutObjectOptions{})
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
 }

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"syscall"
+	"time"
+)
+
+// runNewHistoryScenario loses disks while a bucket fails, so that the histories of an instance overlap or are incomplete.
+func runNewHistoryScenario(d *driver) {
+	faults := createBucketArchive(d)
+	refuseRequests, applyRequestsLate := faults[0], faults[len(faults)-1]
+	nodes := d.listNodes(calleeService)
+	restoreAfterLoss := func(lossStart time.Time, undoFault func()) {
+		lostAt := d.loseAllDisks(calleeService, undoFault)
+		d.recordServiceRestore(lossStart, lostAt, d.repeatCommand(getRestoreArguments(calleeService)...))
+	}
+	d.runLosses(func() {
+		// Objects of the lost nodes arrive during and after the restore.
+		start, undo := time.Now(), applyRequestsLate(nodes)
+		time.Sleep(3 * time.Second)
+		restoreAfterLoss(start, undo)
+	}, func() {
+		// The second loss precedes the first base copy of the restored service, or follows it closely.
+		start := time.Now()
+		restoreAfterLoss(start, func() {})
+		undo := refuseRequests(nodes[:1+d.drawIndex(len(nodes))])
+		time.Sleep(d.drawDuration(0, 2*time.Second))
+		restoreAfterLoss(start, undo)
+	}, d.forceRemainingReplicas)
+}
+
+// forceRemainingReplicas loses two of three disks, after a time in which the third node was cut off. The archive is thus ahead of it.
+func (d *driver) forceRemainingReplicas() {
+	nodes, start := d.listNodes(calleeService), time.Now()
+	heal := dropPackets(nodes[0], d.nodes, true)
+	time.Sleep(4 * time.Second)
+	stopNodes(syscall.SIGKILL, nodes[1:]...)
+	lostAt := time.Now()
+	heal()
+	for _, n := range nodes[1:] {
+		removeDisk(n)
+		d.startNode(n)
+	}
+	time.Sleep(2 * time.Second)
+	for _, name := range d.record.Instances {
+		d.repeatCommand("force", name, "--yes")
+	}
+	d.recordServiceRestore(start, lostAt, d.repeatCommand(getRestoreArguments(calleeService)...))
+}
