@@ -58,6 +58,56 @@ func BenchmarkCallsBesidePauses(b *testing.B) {
 	}
 }
 
+// BenchmarkCallsBesideOtherFeatures times calls without options, one at a time and 1,000 at once, while another method uses a feature.
+func BenchmarkCallsBesideOtherFeatures(b *testing.B) {
+	awaitCallback := handleLong(refund, func(ctx context.Context, run *callkernel.Run, _ int) error {
+		pending, err := settlement.Create(ctx, run, "token")
+		if err == nil {
+			_, err = pending.Wait(ctx, "wait")
+		}
+		return err
+	})
+	limitRate := handleLong(refund, func(context.Context, *callkernel.Run, int) error { return nil }, callkernel.WithRateLimit(1, time.Hour))
+	for _, feature := range []struct {
+		name     string
+		register registration
+		start    func(b *testing.B, caller, callee *kerneltest.Node)
+	}{
+		{"none", handleRefund, func(*testing.B, *kerneltest.Node, *kerneltest.Node) {}},
+		{"idle_limit", limitRate, func(*testing.B, *kerneltest.Node, *kerneltest.Node) {}},
+		{"paused_backlog", handleRefund, func(b *testing.B, caller, callee *kerneltest.Node) {
+			_, err := callee.Kernel.Pause(b.Context(), callkernel.PauseRequest{Method: refund.String()})
+			require.NoError(b, err)
+			callRange(caller, refund, 20_000)
+		}},
+		{"limited_tenants", limitRate, func(_ *testing.B, caller, _ *kerneltest.Node) {
+			for tenant := range 20 {
+				callRange(caller, refund, 1000, callkernel.WithFairnessKey(fmt.Sprint(tenant)), callkernel.WithPriority(tenant%3))
+			}
+		}},
+		{"open_callbacks", awaitCallback, func(b *testing.B, caller, callee *kerneltest.Node) {
+			for _, id := range callRange(caller, refund, 1000) {
+				caller.WaitForState(id, callkernel.StateRunning)
+			}
+			kerneltest.WaitUntil(b, "each run has a callback", func() bool { return callee.QueryInt("SELECT count(*) FROM callkernel_callbacks") == 1000 })
+		}},
+	} {
+		for _, callCount := range []int{1, 1000} {
+			b.Run(fmt.Sprintf("calls=%d/%s", callCount, feature.name), func(b *testing.B) {
+				caller, callee := startBenchmarkPair(b, func(k *callkernel.Kernel) {
+					handleWithoutEffect(k)
+					feature.register(k)
+				})
+				feature.start(b, caller, callee)
+				waitForCharges(b, caller, addCharges(caller, 1000))
+				for b.ReportAllocs(); b.Loop(); {
+					waitForCharges(b, caller, addCharges(caller, callCount))
+				}
+			})
+		}
+	}
+}
+
 // BenchmarkControlOfWaitingRuns times a pause, a resume and a termination at a callee with 20,000 runs that sleep.
 func BenchmarkControlOfWaitingRuns(b *testing.B) {
 	caller, callee := startBenchmarkPair(b, handleLong(charge, func(ctx context.Context, run *callkernel.Run, _ int) error {
