@@ -43,8 +43,8 @@ priorities at concurrency slots, `drain` and `retire` under a pause, the status 
 | 4 | The body `null` completed a callback with the zero value | It gets 400 |
 | 5 | After a purge, the key with another struct request gets `commit_unknown`, not a conflict, and the message blamed an earlier release | Message and manual. Hashes of single fields would decide it, but reveal their values |
 | 6 | The diagnosis offered a cancel past `DisableCancel`. A stopped kernel gave exit code 1. A repeated label name had an unclear error | Fixed |
-| 7 | `purge` with a mistyped label, and `--exclude-error-code` with a mistyped code, succeed without a hint. `purge` of an unknown id exits with 1, not 4 | Open |
-| 8 | Under a slow limit, one large tenant seems to get every second permit of an instance, however many tenants with one call wait there | Open, and its cause was not looked for. The limit held |
+| 7 | `purge` with a mistyped label, and `--exclude-error-code` with a mistyped code, succeed without a hint. `purge` of an unknown id exits with 1, not 4 | [Fixed](erasure.md#a-selection-that-finds-nothing) |
+| 8 | Under a slow limit, one large tenant seems to get every second permit of an instance, however many tenants with one call wait there | [Fixed](priorities-and-fairness.md#a-backlog-got-every-second-permit). The limit held |
 
 Four alarms were errors of the checker: `ErrStopped` of a node that shut down was taken for a result, a provider that failed three times in four kept runs in their backoff,
 urgent calls at the rate of the limit starved the others as documented, and the checker repeated a `redrive` that had rightly refused calls with a cancel request.

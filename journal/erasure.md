@@ -38,3 +38,18 @@ number, a pointer that begins like a b-tree page. That takes 64 GiB with pages o
 
 `TestSecureDeleteChangesNoContent` compares a database with one that lacks the option, for three page sizes and each `auto_vacuum`. It passed 900 random transactions, and fails if pointer maps
 are cleared or the WAL's checksum is corrected wrongly. `TestSecureDeleteLeavesNoCopy` notices neither. `TestReplicasMatchLogWhileSecureDeleteIsSwitched` passed 600 seeds with faults and snapshots.
+
+## The archive
+
+A test that searches the decompressed objects found that an idle instance kept purged content until its next commit, which for a failed call can be a week away. The retention keeps the latest base
+and the segments from its start on. After an outage of the store, one such segment had both the content and its purge. By reading, a base that the purge's own commit causes can also precede it.
+
+A further base without a further commit would have the same start, and keep that segment. So with `SecureDelete`, an idle instance commits once per base interval, and two such bases leave
+nothing from before the purge. The cost is a daily base for an idle instance, as for a busy one. Stopping after two would need state that outlasts a failover.
+
+## A selection that finds nothing
+
+A mistyped label looked like a finished erasure. It now exits with 4, and names the labels of the newest calls, without their values. A repeated purge still finds its calls by their hashes.
+
+A mistyped `--exclude-error-code` re-drove the declined cards. Refusing every code that no call has would break a script on a day without one. So such a code gets a notice, and is refused
+only if a selected call has a similar one. Removing it from the command then changes no selection.

@@ -60,8 +60,20 @@ The first statement that wrote a result joined a JSON list to the table. Postgre
 A request and a response of 4 MB take 0.5 s.
 
 `TestGuaranteesHoldUnderFaults` pauses and kills each node, crashes the server, and breaks 1% of the commits. With `-fault-rounds 3`, it checked 4,851 done, 1,899 cancelled and 249 failed
-calls, without a violation. The tests detect eight removed checks. The simulator has no PostgreSQL, so it covers none of the package.
+calls, without a violation. The tests detect eight removed checks.
 
 One test hung once in 20 runs under load. Its own connection had read the response that it dropped, in a race with the driver's background reader.
 
 The package has 1,360 lines, and the kernel gained 160. Other calls run one more comparison, and only while their backlog is full.
+
+## In the simulator
+
+A model of PostgreSQL would have replaced the statements, and their row locks and conditions are the protocol. So `TestGuaranteesHoldInTheSimulator` uses a real server. A driver runs each
+statement on the simulator's thread, between two virtual delays. It loses requests and responses, applies commits up to 20 s late, ends all transactions, and pauses the node between
+two statements, on top of the simulator's own faults. The package only had to take its tasks and timeouts from the kernel's scheduler. Four runs of the same seeds had equal counts of all events.
+
+A statement must not block that thread, so it has a `lock_timeout` of 1 ms and is repeated. It then has a new snapshot, where a real one would recheck the locked row. That path,
+`MaxTransactions`, and a server that really crashes remain with the tests on real processes.
+
+A seed takes about 2 s. Seven of eight planted bugs failed within 15 seeds: a reusable ticket, no settlement, a settlement that does not void, a stale relay that forms a batch, a repeated result,
+a cursor over positions, and an ignored error of `COMMIT`. A kernel that accepts a repeated batch passed 40 seeds, probably because a relay reads the cursor first, and a deposed one cannot commit.

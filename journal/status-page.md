@@ -62,3 +62,18 @@ incrementally in the inspector fails because a re-drive supersedes an entry that
 and reports a lower bound beyond that.
 
 Caller and callee both counted a failing compensation. The caller now does alone, because it also knows of one that no callee has accepted.
+
+## Selections, dialogs and narrow windows
+
+Six findings of model testers still failed in Chromium. `page_layout_test.go` has a test for each, most at 1,320 and 390 px.
+
+| Finding | Decision |
+|---|---|
+| A tick moved the rows, and its button was off screen | The actions are in a bar of fixed height at the window's lower edge |
+| A list under the pointer showed an old state | That bar has its age. Updating the rows would change their heights under the pointer |
+| Next and Back dropped the selection | The browser's history entry holds it, with the page. A map by route would also restore it for a fresh link |
+| A dialog opened scrolled to its end | The focus on its button had scrolled it. Only the content scrolls now, and counts and refusals come first |
+| A curly quote in a token removed the form | `fetch` threw for a header outside Latin-1. The token is sent as UTF-8, and one that no header can hold is a denial |
+| Long labels | They are cut, and their link has all of it. A width in percent overflowed the table, which only a screenshot showed |
+
+A purge follows calls through all services, so only `callkernel ui` serves it. The page of a node says so.
