@@ -19,9 +19,10 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
-var simulatedSeedCount = flag.Int("simulated-seeds", 12, "seeds of TestGuaranteesHoldInTheSimulator")
+var simulatedSeedCount = flag.Int("simulated-seeds", defaultSeedCount, "seeds of TestGuaranteesHoldInTheSimulator")
 
 const (
+	defaultSeedCount    = 12
 	simulatedOrderCount = 24
 	// faultDuration is the virtual time for which the links to the server have faults, and over half of which the orders begin.
 	faultDuration = time.Minute
@@ -54,9 +55,12 @@ func TestGuaranteesHoldInTheSimulator(t *testing.T) {
 	t.Parallel()
 	counters := map[string]int{}
 	callkerneltest.Run(t, callkerneltest.Options{Seeds: *simulatedSeedCount}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		counters["seeds"]++
 		runSimulatedPlatform(t, sim, counters)
 	})
-	t.Log(counters)
+	if t.Log(counters); counters["seeds"] < defaultSeedCount { // PostgreSQL is missing, or -run has selected a seed.
+		return
+	}
 	for _, name := range []string{
 		"lock_wait", "paused_process", "lost_request", "lost_response", "late_request", "server_crash", "done", "failed", "cancelled", "redriven",
 	} {

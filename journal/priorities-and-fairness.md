@@ -36,7 +36,7 @@ of seven simulated variants (one method, two steps, no key, a stream of tenants,
 | Cause | Evidence | Fix |
 |---|---|---|
 | The gate of a shared limit alternated between methods | Exactly the tester's 6.9 s, once the backlog also called a second method | Each flow has a position at the gate, which all flows of its key share. A key's own methods alternate |
-| A takeover queued the flows by their oldest run, which is the backlog's | With a kill every 5 s, the backlog got 7 of 25 permits instead of 1 | The shortest flows start. Storing the order would cost a write per start, and a random one would lose the order of arrival |
+| A takeover queued the flows by their oldest run, which is the backlog's | With a kill every 5 s, the backlog got 8 of 26 permits instead of 1 | The shortest flows start. Storing the order would cost a write per start, and a random one would lose the order of arrival |
 | With a backlog on every instance, each kept to its own share | Two tenants with 3.3 calls a second each exceeded the 6 of their instance, and waited up to 37.8 s while the backlog used the rest | See below |
 
 ### Permits in proportion to keys
@@ -49,7 +49,7 @@ of seven simulated variants (one method, two steps, no key, a stream of tenants,
 | **The owner draws by lot between its next client and those with more keys** | Built. Equal clients behave as before. In the model, one instance with 21 of 36 keys gets 57% of the permits; 58% would be exact |
 
 At 20 per 10 s it first got 19%. All owners granted at the same moment, and the borrower's pace let it use only two of those permits. An owner that gets such a permit back
-now delays its next one by a random part of its interval, which gave 55%. The total stayed at 96% of the limit.
+now delays its next one by a random part of its interval, which gave 56%. The total stayed at 96% of the limit.
 
 `ratelimit -spread -kills -probe-interval 100ms -seed 5`, before and after: another tenant's median wait fell from 4,657 to 149 ms, and its longest from 37,797 to 497 ms.
 
