@@ -24,11 +24,11 @@ func handleWithoutEffect(k *callkernel.Kernel) {
 }
 
 // addCharges makes count calls in one transaction.
-func addCharges(caller *kerneltest.Node, count int, options ...callkernel.CallOption) []callkernel.CallID {
+func addCharges(caller *kerneltest.Node, count int) []callkernel.CallID {
 	ids := make([]callkernel.CallID, count)
 	caller.Update(func(ctx context.Context, tx *callkernel.Tx) (err error) {
 		for index := 0; index < count && err == nil; index++ {
-			ids[index], err = charge.Call(ctx, tx, index, options...)
+			ids[index], err = charge.Call(ctx, tx, index)
 		}
 		return err
 	})
