@@ -6,10 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -77,19 +75,6 @@ func openQueue(descriptor uintptr, eventDescriptor int) (requestQueue, error) {
 	return openAIOQueue(descriptor, eventDescriptor)
 }
 
-// bufferPool holds the *[]byte into which data is copied, for its alignment and because a request can outlast WriteSynced.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
-
-func copyAligned(buffer *[]byte, data []byte) []byte {
-	if len(*buffer) < len(data)+BlockBytes {
-		*buffer = make([]byte, len(data)+BlockBytes)
-	}
-	aligned := (*buffer)[-getAddress(*buffer)%BlockBytes:]
-	return aligned[:copy(aligned, data)]
-}
-
 // WriteSynced returns once data is durable. Its length and offset must be multiples of BlockBytes.
 // It also fails if neither io_uring nor AIO is available.
 func (f *DirectFile) WriteSynced(data []byte, offset int64) error {
@@ -109,8 +94,8 @@ func (f *DirectFile) WriteSynced(data []byte, offset int64) error {
 			return &fs.PathError{Op: "write", Path: f.file.Name(), Err: err}
 		}
 	}
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
+	buffer := acquireWriteBuffer()
+	defer releaseWriteBuffer(buffer)
 	_, err := f.file.WriteAt(copyAligned(buffer, data), offset)
 	return err
 }
@@ -127,7 +112,7 @@ func (f *DirectFile) executeRequest(data []byte, offset int64, now time.Time) (e
 			return err
 		}
 	}
-	buffer := bufferPool.Get().(*[]byte)
+	buffer := acquireWriteBuffer()
 	if err := f.queue.submitWrite(copyAligned(buffer, data), offset); err != nil {
 		return err
 	}
@@ -153,7 +138,7 @@ func (f *DirectFile) takeCompletion() (isComplete bool) {
 		return true
 	}
 	if f.result, isComplete = f.queue.takeResult(); isComplete {
-		bufferPool.Put(f.pendingBuffer)
+		releaseWriteBuffer(f.pendingBuffer)
 		f.pendingBuffer, f.pendingEnd = nil, 0
 	}
 	return isComplete
