@@ -76,7 +76,7 @@ func (f *Forwarder) WaitForCall(
 	if running, kernel := f.findLocalOwner(id); running != nil && kernel.IsKnownActive(running) {
 		// This copies neither a request nor the call. After an error of the engine, a request finds the next one.
 		hasRead := false
-		err := running.WaitForCall(ctx, id, payloads, condition, func(call *engine.Call) error {
+		err := running.WaitForCallOutsideTransaction(ctx, id, payloads, condition, func(call *engine.Call) error {
 			hasRead = true
 			return read(call)
 		})
