@@ -79,18 +79,14 @@ func (f *ReplicaFile) applyUpTo(batch *Batch, lastNumber uint32, invalid Invalid
 	edits := slices.DeleteFunc(batch.edits, func(edit pageEdit) bool { return edit.number > lastNumber })
 	slices.SortStableFunc(edits, func(a, b pageEdit) int { return cmp.Compare(a.number, b.number) })
 	batch.edits = edits
-	if length := min(chunkBytes, len(edits)*f.pageBytes); length > len(f.applyBuffer) {
-		f.applyBuffer = make([]byte, length)
-	}
-	buffer := f.applyBuffer
 	for len(edits) > 0 {
-		// A run covers consecutive pages that fit the buffer.
+		// A run covers consecutive pages up to chunkBytes.
 		runLength := 1
 		for runLength < len(edits) && edits[runLength].number <= edits[runLength-1].number+1 &&
-			int(edits[runLength].number-edits[0].number) < len(buffer)/f.pageBytes {
+			int(edits[runLength].number-edits[0].number) < chunkBytes/f.pageBytes {
 			runLength++
 		}
-		if err := f.applyRun(edits[:runLength], buffer, invalid); err != nil {
+		if err := f.applyRun(edits[:runLength], invalid); err != nil {
 			return err
 		}
 		edits = edits[runLength:]
@@ -98,9 +94,11 @@ func (f *ReplicaFile) applyUpTo(batch *Batch, lastNumber uint32, invalid Invalid
 	return nil
 }
 
-func (f *ReplicaFile) applyRun(edits []pageEdit, buffer []byte, invalid InvalidPages) error {
+func (f *ReplicaFile) applyRun(edits []pageEdit, invalid InvalidPages) error {
 	first := edits[0].number
-	pages, offset := buffer[:int(edits[len(edits)-1].number-first+1)*f.pageBytes], getPageOffset(first, f.pageBytes)
+	runBytes := int(edits[len(edits)-1].number-first+1) * f.pageBytes
+	f.applyBuffer = slices.Grow(f.applyBuffer, runBytes)
+	pages, offset := f.applyBuffer[:runBytes], getPageOffset(first, f.pageBytes)
 	// New pages follow the others, and need no read.
 	storedBytes := 0
 	for index, edit := range edits {

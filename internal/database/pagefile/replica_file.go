@@ -15,7 +15,7 @@ import (
 type ReplicaFile struct {
 	base.File
 	pageBytes int
-	// applyBuffer belongs to the one task that applies batches.
+	// applyBuffer is empty, has the capacity for the longest run of pages so far, and belongs to the one task that applies batches.
 	applyBuffer []byte
 	// syncMutex is held during TrySync, and guards syncErr.
 	syncMutex sync.Mutex
