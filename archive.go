@@ -24,6 +24,7 @@ type ArchiveConfig struct {
 	// Retention is how far back a state can be restored. Default: 7 days.
 	Retention time.Duration
 	// Interval is how long a commit waits for its upload. An instance with commits writes one object in each. Default: 1 second.
+	// Each node also writes one object in every second interval, even while it is idle.
 	Interval time.Duration
 	// KeyFile has keys from "openssl rand -hex 32", one on each line. The first encrypts, and each decrypts. Default: no encryption.
 	KeyFile string

@@ -90,7 +90,8 @@ func WithMetadata(key, value string) CallOption {
 }
 
 // WithLabel attaches a business identifier, such as a booking id, by which [Kernel.FindCalls] and operators find the call.
-// A call has at most 8 labels. They stay at the caller, and its children do not inherit them.
+// A call has at most 8 labels. Its children do not inherit them, and they reach its callee only if the caller has an archive.
+// A value has at most 1,024 bytes, and costs its length and about 10 bytes on disk. Calls from before database format 4 are not indexed.
 func WithLabel(name, value string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		if call.Labels == nil {

@@ -96,6 +96,7 @@ func (p *PendingCallback[T]) Wait(ctx context.Context, name string) (payload T, 
 func (p *PendingCallback[T]) Receive(target *T) Case { return p.newCase(target, false) }
 
 // ReceiveOrKeep is [PendingCallback.Receive], except that the callback stays open for a later wait if another case wins.
+// With either method, a wait that its context ends leaves the callback open.
 func (p *PendingCallback[T]) ReceiveOrKeep(target *T) Case { return p.newCase(target, true) }
 
 func (p *PendingCallback[T]) newCase(target *T, keepsOpen bool) Case {

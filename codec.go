@@ -68,6 +68,9 @@ type SchemaCodec interface {
 // The kernel stores 4 bytes beside the payload for each omitted field, and for each field that could be base64 or whose name the
 // type has twice. They count toward MaxPayloadBytes. A codec that wraps JSONCodec lacks them, so it takes an added field beside an
 // empty optional one for a rename.
+//
+// A payload from release 0579392 lacks some of those bytes, so a change between string and []byte is not detected in it. [Method.Wait]
+// and [Method.GetResult] return the error for a payload that does not fit, and can be called again after a deploy.
 type JSONCodec struct{}
 
 // Marshal implements [Codec].

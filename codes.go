@@ -89,7 +89,7 @@ var (
 	ErrUnknownCallback = newSentinel(CodeUnknownCallback)
 	// ErrCallbackClosed means that the wait or the run of a callback has ended without its completion.
 	ErrCallbackClosed = newSentinel(CodeCallbackClosed)
-	// ErrDeadlock means that a call failed to end a cycle of waits for ordering keys.
+	// ErrDeadlock means that a call was part of a cycle of waits through an ordering key, so the kernel failed it.
 	ErrDeadlock = newSentinel(CodeDeadlock)
 	// ErrRedriveRefused means that the handler of a re-drive was not started, because it might have repeated an effect.
 	ErrRedriveRefused = newSentinel(CodeRedriveRefused)

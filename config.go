@@ -35,15 +35,18 @@ type NodeConfig struct {
 
 	// SchemaVersion is stored in each instance with the first write of Setup. A node with a lower version still holds a
 	// replica of that instance and votes, but never runs it.
+	// If only a node without a replica has the stored version, that node gets an additional replica.
 	SchemaVersion int
 	// Setup runs whenever the node takes an instance over, concurrently for different instances. It migrates the database and
 	// registers handlers and hooks; the node then starts the kernel. ctx ends when the kernel stops. After an error, another
 	// node gets the instance, and this one tries again after a backoff. The same happens if Setup commits nothing for 10
 	// seconds outside [Kernel.Migrate] while another node can run the instance. That timeout doubles with each attempt.
+	// A panic counts as an error, and the backoff is from 1 to 30 seconds.
 	Setup func(ctx context.Context, k *Kernel) error
 	// ResultHooks lists each method that the service passes to [Method.Submit], also over HTTP, and for which Setup registers
 	// [Method.OnResult]. A node can submit before it has run Setup, and the call then waits for the hook even if a release
 	// without it runs the instance. Submit refuses such a method that is missing here with [ErrInvalidArgument].
+	// Setup fails if it registers no such hook for a listed method.
 	ResultHooks []AnyMethod
 
 	// Resolver looks up the DNS names of services. Default: net.DefaultResolver.

@@ -113,12 +113,17 @@ func (k *Kernel) Update(ctx context.Context, fn TxFunc) error {
 // and for the changes. Without that on a majority, Migrate returns [ErrDiskFull] and frees the space. [Kernel.Update] can create
 // and alter tables too, but refuses to drop one that an ON DELETE action refers to. Run a script that has BEGIN and COMMIT on
 // [Tx.DB].
+//
+// PRAGMA foreign_keys is accepted and ignored in fn. A replica that runs out of space after the commit waits until it has some.
 func (k *Kernel) Migrate(ctx context.Context, fn TxFunc) error {
 	return k.engine.Migrate(ctx, adaptTxFunc(fn))
 }
 
 // View runs fn on a read-only snapshot of the committed state, concurrently with the writer. At most 64
 // Views run at once, and further ones wait in order of arrival. A View inside another does not wait for those.
+//
+// With replicas, it takes one round trip to a follower, because a leader that has been paused could otherwise answer from the past. So do
+// an Update that writes nothing, and a read of the status of a call that is not done.
 func (k *Kernel) View(ctx context.Context, fn TxFunc) error {
 	return k.engine.View(ctx, adaptTxFunc(fn))
 }

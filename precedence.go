@@ -12,6 +12,7 @@ import (
 //
 // Under a rate limit, priorities hold across the instances and the methods of that limit. A request above 256 KiB goes first only
 // in its caller's next turn of flow control. Priorities and fairness keys need database format 8 at the caller and the callee.
+// Retries and re-drives keep both. Other calls of a handler or hook inherit neither, but can copy them from [CallInfo].
 func WithPriority(priority int) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		if priority < -wire.MaxPriority || priority > wire.MaxPriority {
@@ -24,6 +25,7 @@ func WithPriority(priority int) CallOption {
 
 // WithFairnessKey names the tenant of the call. The waiting calls of one method and priority start in turn, one for each key, so no tenant
 // waits for another's backlog. The calls without a key take turns as if they shared one. Default for a child call: that of its parent.
+// There can be any number of keys. They share Config.MaxBacklogCalls.
 func WithFairnessKey(key string) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Precedence.FairnessKey = key

@@ -29,6 +29,8 @@ import (
 //
 // During a rollout, the higher count applies. With another period or name, or without a limit, each instance follows its own
 // release.
+//
+// A short handler can have a limit too. A child call takes a permit of its own method, and other hooks and queries take none.
 func WithRateLimit(count int, period time.Duration) HandlerOption {
 	return func(policy *protocol.Policy) {
 		policy.RateLimit = protocol.RateLimit{IsSet: true, Rate: ratelimit.Rate{Count: count, Period: period}}

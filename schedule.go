@@ -79,6 +79,8 @@ const (
 // During a drain, ticks continue only while earlier work is open. After a step of the clock forward that lasts 10 minutes, or
 // through a restart of all replicas, the skipped ticks count as missed. If the clock then steps back, those that have not fired do
 // so at their time, for the last four such steps.
+//
+// While releases differ, the declaration of the instance that fires the ticks applies. Calls that were already made continue.
 func DeclareSchedule[Resp any](k *Kernel, declaration Schedule, method *Method[Tick, Resp], options ...CallOption) {
 	options = slices.Clone(options)
 	if declaration.EveryInstance {

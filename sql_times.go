@@ -25,6 +25,7 @@ type TimeColumns = database.TimeColumns
 // or writes it over that value in a unique key. To detect that, the statement first runs as a trial that is rolled back, 2 to 4
 // times for each time argument of whole milliseconds. A trial can trigger a ROLLBACK conflict clause, and such a write is refused
 // while the rows of another write are open.
+// Beyond 16 such arguments, those of one IN list, or of one column of VALUES or CASE, share their trials.
 func (k *Kernel) ConvertTimes(ctx context.Context, columns TimeColumns) error {
 	return k.engine.Migrate(ctx, func(ctx context.Context, tx *engine.Tx) error { return tx.ConvertTimes(ctx, columns) })
 }

@@ -53,6 +53,7 @@ type Options struct {
 	DataOperators []string
 	// AllowedHosts lists the host names under which a server without TLS answers anonymous requests
 	// and /metrics, besides IP addresses, "localhost" and the host of the instance's AdminAddress.
+	// Other names are refused, which prevents DNS rebinding.
 	AllowedHosts []string
 	// Metrics, if not nil, is served at /metrics without credentials. See package callkernelprom.
 	Metrics http.Handler

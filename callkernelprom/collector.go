@@ -2,6 +2,8 @@
 //
 // The number of series depends only on the number of methods and of the node's replicas: no label holds a peer, a key or a
 // call id. alerts.yml in this directory has example alert rules.
+//
+// It is a separate package so that a program without metrics does not link Prometheus.
 package callkernelprom
 
 import (

@@ -24,3 +24,15 @@ The tester left out the purge, the inspector, HTTP and the option's documentatio
 | Nothing mentioned `CallTerms.validateFields`, inheritance by children, or the purge of the run's copy | The trial's callee accepted a note of any size | Steps 5 to 7 |
 | `store/layout.go` said that any change needs a new format and a migration, which contradicted step 4 | None | The comment has the rule for flags |
 | The comments of `CallRequest.CodeFields` and `codeOptions` did not say that the outbox uses the former, or that old rows must still decode | None | Both comments |
+
+## The shortened manual
+
+The manual was cut from 81,700 to 33,000 words without a list of what had moved. The same tester then read each page and the changelog of `a53895c3` beside its successor,
+the public Go documentation and the help texts, and searched the internal comments and the journal for about 90 further facts.
+
+The formats, benchmark methods and measured figures that it searched for had moved. What was lost were mostly single sentences: remedies (a rollback that suspends runs, a new address of a replaced node),
+limits (the size of a label, peers that no recovery report covers), reasons, and the Kubernetes settings of a program that calls `Open`. They are back in the manual, the doc comments or the help texts.
+The timeouts and window sizes of the protocol and of replication were only sampled. They remain as commented constants, not as prose.
+
+The commands of [backups](../docs/backups.md) ran on three nodes with two instances, against a directory and against SeaweedFS, and every row count was as expected.
+The page had promised that each command can be repeated, but a finished `backup` or `restore` refuses its own output. That run had no second service, so the reports were empty.

@@ -53,9 +53,12 @@ directory: no instance runs without it, and other services need it to exchange c
 
 The command is safe to repeat. For a service that exists, it reports the id, adds newly listed instances and writes the lock.
 It never creates a service of which it has a lock, or which a running node of any service knows by another id.
+It needs every listed node, or as many nodes from DNS as "replicas". If it was interrupted and one of those has left
+since, it starts again with a new id.
 
 After the loss of all disks and backups, --replace OLD_ID creates empty instances under a new id. Each is fenced until
 "callkernel recover". If an init without the lock has already created the service anew, it keeps that id and fences its instances.
+One that has run then needs "callkernel recover --force".
 
 To add an instance to a service that does not set "instances", list it without shards, reload the directory, start its
 node, run init and distribute the lock. It gets the calls that have no routing key. That is refused during a pause.

@@ -38,8 +38,8 @@ Start all nodes first, on empty disks and with the lock of the service.
 TIME is 2027-01-10T14:05:00+01:00, "2027-01-10 14:05" in this machine's zone, or an age such as 10m.
 
 --merge adds the column callkernel_instance, and omits constraints and indexes. If the archive is damaged or
-incomplete, no file is written, and the error names the last intact state. The archive of another deployment is
-refused.
+incomplete, no file is written, and the error names the last intact state. An earlier base copy replaces a damaged
+one by itself. The archive of another deployment is refused.
 
 --in-place never replaces a replica, and installs nothing unless all downloads succeed. It is refused while other
 nodes still write the archive. A service with Development, or one that uses Open, needs --to and "callkernel recover"

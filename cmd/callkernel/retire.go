@@ -32,7 +32,8 @@ Otherwise start them and repeat the command. It also raises the instance's gener
 
 It needs --directory and an answer from every node of the service. It is refused while the instance runs, a node has a
 replica of it, or a peer is connected to it. Start a single copy with an empty disk first; a damaged file is kept as
-FILE.unused. The successor gets the calls that were still in a backlog.`,
+FILE.unused. The successor gets the calls that were still in a backlog.
+--remove needs the lock file and an answer from every other node of the service.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: c.completeInstanceName,
 		RunE:              c.runChange(flags.retireInstance),

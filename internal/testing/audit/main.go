@@ -6,6 +6,12 @@
 // checker or the testbed, so that a wrong assumption in those does not hide a fault here.
 //
 // It needs Linux and root, because each database is on its own loop-mounted ext4 image.
+//
+// In the failover topology, four instances run on five nodes, which are partitioned, paused, killed, overloaded, cloned, scaled and
+// redeployed. They leave together, start with a partial directory, and get empty hosts as soon as all are ready (G10). They crash in
+// overlapping turns (G11). Their disks fill, lose power, and are emptied, rolled back and damaged. No operator helps. The replicated
+// topology has a drain in place of clones, scaling and deploys, and in the single one an operator recovers the lost disks. A failed run
+// keeps its record and logs.
 package main
 
 import (
