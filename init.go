@@ -2,9 +2,11 @@ package callkernel
 
 import (
 	"context"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
@@ -65,25 +67,33 @@ func (k *Kernel) ConfirmInstance(ctx context.Context, instance string) error {
 	return k.engine.Node.ConfirmInstance(ctx, instance)
 }
 
+// SuccessorOptions configures [Node.CreateSuccessor].
+type SuccessorOptions struct {
+	// Incarnations are those by which the peers knew the lost database.
+	Incarnations []string
+	// Pauses apply before the successor starts any call. Pass [Stats].Pauses of another instance of the service.
+	Pauses []Pause
+}
+
 // CreateSuccessor gives a retired instance of the node's service an empty database, as "callkernel retire" does after
-// [Kernel.RetirePeer] on every peer. incarnations are those by which the peers knew the lost database. It needs every node of the
-// service, is refused while one has a replica, and returns once the successor runs. The lock that it returns also keeps a peer that is
+// [Kernel.RetirePeer] on every peer. It needs every node of the service, is refused while one has a replica, and
+// returns once the successor runs. The lock that it returns also keeps a peer that is
 // restored from an older backup from accepting the lost database. With Development, it returns no lock.
-func (n *Node) CreateSuccessor(ctx context.Context, instance string, incarnations ...string) (lock []byte, err error) {
-	return createSuccessor(ctx, n.runtime, instance, incarnations)
+func (n *Node) CreateSuccessor(ctx context.Context, instance string, options SuccessorOptions) (lock []byte, err error) {
+	return createSuccessor(ctx, n.runtime, instance, options)
 }
 
 // CreateSuccessor is [Node.CreateSuccessor] for the node of this kernel.
-func (k *Kernel) CreateSuccessor(ctx context.Context, instance string, incarnations ...string) (lock []byte, err error) {
-	return createSuccessor(ctx, k.engine.Node, instance, incarnations)
+func (k *Kernel) CreateSuccessor(ctx context.Context, instance string, options SuccessorOptions) (lock []byte, err error) {
+	return createSuccessor(ctx, k.engine.Node, instance, options)
 }
 
-func createSuccessor(ctx context.Context, runtime *node.Node, instance string, incarnations []string) ([]byte, error) {
-	retired, err := parseIncarnations(incarnations)
+func createSuccessor(ctx context.Context, runtime *node.Node, instance string, options SuccessorOptions) ([]byte, error) {
+	retired, err := parseIncarnations(options.Incarnations)
 	if err != nil {
 		return nil, err
 	}
-	lock, err := runtime.CreateSuccessor(ctx, instance, retired)
+	lock, err := runtime.CreateSuccessor(ctx, instance, membership.Retirement{Incarnations: retired, Pauses: slices.Clone(options.Pauses)})
 	if lock == nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 type initializer interface {
 	InitService(ctx context.Context, options callkernel.InitOptions) ([]byte, error)
 	ConfirmInstance(ctx context.Context, instance string) error
-	CreateSuccessor(ctx context.Context, instance string, incarnations ...string) ([]byte, error)
+	CreateSuccessor(ctx context.Context, instance string, options callkernel.SuccessorOptions) ([]byte, error)
 }
 
 func (p *process) getInitializer() initializer {
@@ -48,7 +48,8 @@ func (p *process) ConfirmInstance(ctx context.Context, request adminapi.ConfirmR
 func (p *process) CreateSuccessor(ctx context.Context, request adminapi.SuccessorRequest) (adminapi.InitResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
-	lock, err := p.getInitializer().CreateSuccessor(ctx, request.Instance, request.Incarnations...)
+	options := callkernel.SuccessorOptions{Incarnations: request.Incarnations, Pauses: request.Pauses}
+	lock, err := p.getInitializer().CreateSuccessor(ctx, request.Instance, options)
 	return adminapi.InitResult{Lock: string(lock)}, convertTimeout(ctx, err)
 }
 

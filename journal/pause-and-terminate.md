@@ -14,7 +14,7 @@ A model-written adoption study could not stop a method during a provider's outag
 | Hooks | Not paused, so a cancel completes | A paused `OnAbort` blocks re-drives and leaves outside work standing |
 | The backlog | The callee grants no turn, so it stays on the callers' disks | Paused runs leave the queue by which admission measures load, so each caller sent a whole window |
 | `status` | A pause is a line and a state. It is a problem only where an instance lacks it | As a problem, it stops a script that deploys the fix and waits for exit code 0 |
-| New instances | `init` refuses to add one, and `retire` copies the pauses to its successor | A copy by `init` was built and timed out, since the instance runs only with the new lock. Asking siblings at the first start makes a start depend on them |
+| New instances | `init` refuses to add one, and the database of a successor is created with the pauses, which the retirement in the service's record carries | A copy after the successor's start let it run 51 to 61 of 100 waiting calls. A refusal would keep a lost shard out of service until `resume`. A copy by `init` was built and timed out, since the instance runs only with the new lock. Asking siblings at the first start makes a start depend on them |
 | `resume SERVICE` | It ends only that pause | Ending all would undo another operator's pause of one method |
 | A termination's state | `failed`, with a new code, at the callee. Hooks, re-drives and b445def9 callers treat it as any failure, so it needs no format | `cancelled` fences a caller that has sent no cancel. A fourth final state changes every checker and client |
 | Re-drives | A filter skips terminated calls unless it names the code | `redrive --newer-than 6h` would restart what an operator has just ended |
@@ -23,7 +23,6 @@ The cause that a terminated attempt sees is derived from the record. A stored ca
 
 ## Limits
 
-- A successor from `retire` can start calls in the moment before its pause is copied.
 - Runs that become due during a pause are loaded into memory, as they are behind a full concurrency limit.
 - Without a run id, `Kernel.TerminateRun` searches the runs in memory on the writer, and then those on disk in a snapshot. The command passes the id.
 

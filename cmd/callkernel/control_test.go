@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -210,6 +211,10 @@ func TestNewInstanceEvadesNoPause(t *testing.T) {
 	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-1", "--yes")
 	d.openEmptyKernel("payments-1")
 	assert.Contains(t, d.runCLI(0, "retire", "payments-1", "--yes").stderr, "Instance payments-1 has the pause of payments.")
+	pauses := decodeOutput[[]adminapi.Reply[base.Pause]](d, 0, "pause", "payments")
+	assert.True(t, slices.ContainsFunc(pauses[1:], func(other adminapi.Reply[base.Pause]) bool {
+		return other.Result.PausedAt.Equal(pauses[0].Result.PausedAt)
+	}), "the successor got its pause only after its creation: %v", pauses)
 
 	content, err := os.ReadFile(d.getPath("directory.yaml"))
 	require.NoError(t, err)

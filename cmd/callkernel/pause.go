@@ -218,8 +218,8 @@ func (s *session) checkNoPauseIsEvaded(ctx context.Context, snapshot *directory.
 	return nil
 }
 
-// copyPauses gives successor the pauses of the other instances of its service. It only prints a failure, since the successor exists
-// in any case, and "callkernel status" reports that it lacks a pause.
+// copyPauses gives successor the pauses of the other instances of its service, also those that began after its creation was requested.
+// It only prints a failure, since the successor exists in any case, and "callkernel status" reports that it lacks a pause.
 func (s *session) copyPauses(ctx context.Context, successor adminapi.Target) {
 	operation := servicewide.Operation{Instances: adminapi.Fleet{successor}, RetryTimeout: s.timeout, Progress: &servicewide.Progress{}}
 	for _, pause := range s.findPauses(ctx, successor.Service, func(instance string) bool { return instance != successor.Name }) {

@@ -45,6 +45,9 @@ func (f *retireFlags) createSuccessor(ctx context.Context, s *session, lost admi
 		return "", nil
 	}
 	request := adminapi.SuccessorRequest{Instance: lost.Name, Incarnations: incarnations, Timeout: f.wait}
+	for _, pause := range s.findPauses(ctx, lost.Service, func(instance string) bool { return instance != lost.Name }) {
+		request.Pauses = append(request.Pauses, base.Pause{Method: pause.Method, Reason: pause.Reason, Operator: pause.Operator, PausedAt: pause.PausedAt})
+	}
 	result, err := nodes[index].Controller.CreateSuccessor(ctx, request)
 	if errors.Is(err, adminapi.ErrUnknownRoute) {
 		s.printNotice("Node %s runs release b445def9. For a successor of %s, restart it with an empty database file.", nodes[index].Node, lost.Name)

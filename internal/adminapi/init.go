@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 const (
@@ -44,8 +46,9 @@ type ConfirmRequest struct {
 
 // SuccessorRequest creates an empty database for Instance, whose peers have retired Incarnations.
 type SuccessorRequest struct {
-	Instance     string   `json:"instance"`
-	Incarnations []string `json:"incarnations,omitzero"`
+	Instance     string       `json:"instance"`
+	Incarnations []string     `json:"incarnations,omitzero"`
+	Pauses       []base.Pause `json:"pauses,omitzero"`
 	// Timeout bounds the node's wait for the other nodes and for the successor.
 	Timeout time.Duration `json:"timeout_ns"`
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -24,7 +25,7 @@ func TestIdleTimeBeforeLostDiskStaysRestorable(t *testing.T) {
 
 	s.configs[0].DataDirectory = t.TempDir()
 	s.startNodes()
-	_, err = s.nodes[0].CreateSuccessor(s.ctx, instanceName)
+	_, err = s.nodes[0].CreateSuccessor(s.ctx, instanceName, callkernel.SuccessorOptions{})
 	require.NoError(t, err)
 	for range 2 {
 		s.waitUntilArchived()

@@ -309,7 +309,7 @@ func TestSuccessorBeginsAnotherHistory(t *testing.T) {
 	s.stopNodes()
 	s.configs[0].DataDirectory = t.TempDir()
 	s.startNodes()
-	_, err := s.nodes[0].CreateSuccessor(s.ctx, instanceName)
+	_, err := s.nodes[0].CreateSuccessor(s.ctx, instanceName, callkernel.SuccessorOptions{})
 	require.NoError(t, err)
 	s.insertRow(10)
 	s.waitUntilArchived()

@@ -54,18 +54,57 @@ func TestRetiredInstanceGetsOneEmptySuccessor(t *testing.T) {
 			s.backUpRow(instance)
 			lost := s.getIncarnation(instance)
 			s.waitUntil("a replica prevents a successor", func() bool {
-				_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
+				_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, callkernel.SuccessorOptions{Incarnations: []string{lost}})
 				return callkernel.GetCode(err) == callkernel.CodeInvalidArgument
 			})
 			s.replaceDisks(all...)
 			s.requireFor(time.Second, "nothing starts empty", func() bool { return s.countReplicas(hasReplicaData) == 0 })
 
-			lock, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
+			lock, err := s.nodes[node].CreateSuccessor(s.ctx, instance, callkernel.SuccessorOptions{Incarnations: []string{lost}})
 			require.NoError(t, err)
 			require.Equal(t, expectedGeneration+1, getLockedGeneration(t, lock, instance))
 			require.Zero(t, s.countBackedUpRows(instance))
 			require.Equal(t, 1, s.countKernels())
 		}
+	})
+}
+
+func TestSuccessorHasItsPausesOnlyFromItsCreation(t *testing.T) {
+	runOnLayouts(t, func(t *testing.T, s *ledgerService, all []int) {
+		s.startNodes(all...)
+		s.initLedger(0)
+		s.waitForKernels()
+		instance, node := fmt.Sprint("ledger-", len(all)-1), len(all)-1
+		if s.settings.Instances > 0 {
+			instance = "ledger.0"
+		}
+		options := callkernel.SuccessorOptions{Incarnations: []string{s.getIncarnation(instance)}, Pauses: []callkernel.Pause{{Method: "other.book"}}}
+		s.replaceDisks(all...)
+		_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, options)
+		require.ErrorContains(t, err, `method "other.book" is not ledger.NAME`)
+		options.Pauses = []callkernel.Pause{
+			{Method: "ledger.book", Reason: "an audit", Operator: "ada", PausedAt: time.Unix(1e9, 0)}, {PausedAt: time.Unix(2e9, 0)},
+		}
+		_, err = s.nodes[node].CreateSuccessor(s.ctx, instance, options)
+		require.NoError(t, err)
+		requirePauses := func(expected []callkernel.Pause) {
+			var stats callkernel.Stats
+			s.useKernel(instance, func(k *callkernel.Kernel) (err error) {
+				stats, err = k.GetStats(s.ctx)
+				return err
+			})
+			require.True(t, slices.EqualFunc(expected, stats.Pauses, func(a, b callkernel.Pause) bool {
+				return a.Method == b.Method && a.DescribeOrigin() == b.DescribeOrigin()
+			}), "%+v", stats.Pauses)
+		}
+		requirePauses(options.Pauses)
+		s.useKernel(instance, func(k *callkernel.Kernel) error {
+			_, err := k.Resume(s.ctx, "")
+			return err
+		})
+		s.abortNodes(all...)
+		s.startNodes(all...)
+		requirePauses(options.Pauses[:1])
 	})
 }
 
@@ -94,7 +133,7 @@ func TestSuccessorReplacesGroupThatHasOnlyItsLogs(t *testing.T) {
 		}
 		if s.settings.Replicas == 1 { // Its log may have the only copy of the latest commits, and waits for the file.
 			s.startNodes(all...)
-			_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
+			_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, callkernel.SuccessorOptions{Incarnations: []string{lost}})
 			require.ErrorContains(t, err, "a node has a replica")
 			return
 		}
@@ -102,7 +141,7 @@ func TestSuccessorReplacesGroupThatHasOnlyItsLogs(t *testing.T) {
 		require.NoError(t, os.WriteFile(damagedPath, damagedContent, 0o600))
 		s.startNodes(all...)
 		s.waitUntil("the nodes have noticed the loss, and create a successor", func() bool {
-			_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, lost)
+			_, err := s.nodes[node].CreateSuccessor(s.ctx, instance, callkernel.SuccessorOptions{Incarnations: []string{lost}})
 			return err == nil
 		})
 		require.Zero(t, s.countBackedUpRows(instance))

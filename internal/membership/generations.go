@@ -14,6 +14,8 @@ type Retirement struct {
 	Generation uint16 `json:"generation"`
 	// Incarnations are those by which peers know the lost database.
 	Incarnations []base.Incarnation `json:"incarnations,omitempty"`
+	// Pauses are those with which the successor's database is created.
+	Pauses []base.Pause `json:"pauses,omitempty"`
 }
 
 // AwaitsSuccessor reports whether instance is retired, and no database of the successor's generation has run.
@@ -27,7 +29,12 @@ func (r Record) hasEqualGenerations(other Record) bool {
 }
 
 func compareRetirements(a, b Retirement) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), slices.Compare(a.Incarnations, b.Incarnations))
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), slices.Compare(a.Incarnations, b.Incarnations),
+		slices.CompareFunc(a.Pauses, b.Pauses, comparePauses))
+}
+
+func comparePauses(a, b base.Pause) int {
+	return cmp.Or(cmp.Compare(a.Method, b.Method), cmp.Compare(a.Reason, b.Reason), cmp.Compare(a.Operator, b.Operator), a.PausedAt.Compare(b.PausedAt))
 }
 
 // mergeMaps returns a map with the greater value of each key. It modifies neither argument.

@@ -90,19 +90,24 @@ func (n *Node) getSuccession(running *instance) protocol.Succession {
 		return protocol.Succession{}
 	}
 	retirement := n.record.Retirements[running.name]
-	return protocol.Succession{Generation: retirement.Generation, Predecessors: retirement.Incarnations}
+	return protocol.Succession{Generation: retirement.Generation, Predecessors: retirement.Incarnations, Pauses: retirement.Pauses}
 }
 
-// CreateSuccessor declares the database of instance lost, and waits until an empty one runs. retired are the incarnations by which
-// peers know the lost one. It returns the service's lock with the successor's generation, or nil in development mode.
-func (n *Node) CreateSuccessor(ctx context.Context, instance string, retired []base.Incarnation) (lock *directory.Lock, _ error) {
+// CreateSuccessor declares the database of instance lost, and waits until an empty one runs. It sets the Generation of
+// retirement. It returns the service's lock with the successor's generation, or nil in development mode.
+func (n *Node) CreateSuccessor(ctx context.Context, instance string, retirement membership.Retirement) (lock *directory.Lock, _ error) {
+	for _, pause := range retirement.Pauses {
+		if err := protocol.ValidatePause(n.options.Self.Service, pause); err != nil {
+			return nil, err
+		}
+	}
 	var refusal error
 	isRecorded := false
 	n.update(func() { n.init.successorCallCount++ })
 	defer n.update(func() { n.init.successorCallCount-- })
 	err := n.waitUntil(ctx, &n.waiters, func() bool {
 		if !isRecorded {
-			isRecorded, refusal = n.recordRetirement(instance, retired)
+			isRecorded, refusal = n.recordRetirement(instance, retirement)
 		}
 		if lock = n.getPublishedLock(); lock != nil {
 			lock = lock.WithGeneration(instance, n.record.Retirements[instance].Generation)
@@ -122,7 +127,7 @@ func (n *Node) CreateSuccessor(ctx context.Context, instance string, retired []b
 }
 
 // recordRetirement returns false and no error while an unresponsive node may have a replica of instance.
-func (n *Node) recordRetirement(instance string, retired []base.Incarnation) (isRecorded bool, _ error) {
+func (n *Node) recordRetirement(instance string, retirement membership.Retirement) (isRecorded bool, _ error) {
 	lock := n.getLock()
 	switch {
 	case lock == nil:
@@ -137,10 +142,10 @@ func (n *Node) recordRetirement(instance string, retired []base.Incarnation) (is
 		return false, nil
 	}
 	generation := max(lock.Generations[instance], n.record.Generations[instance])
-	for _, incarnation := range retired {
+	for _, incarnation := range retirement.Incarnations {
 		generation = max(generation, protocol.GetGeneration(incarnation))
 	}
-	retirement := membership.Retirement{Generation: generation + 1, Incarnations: slices.Compact(slices.Sorted(slices.Values(retired)))}
+	retirement.Generation, retirement.Incarnations = generation+1, slices.Compact(slices.Sorted(slices.Values(retirement.Incarnations)))
 	n.setRecord(n.record.Merge(membership.Record{Retirements: map[string]membership.Retirement{instance: retirement}}))
 	return true, nil
 }

@@ -2,10 +2,13 @@ package protocol
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -16,6 +19,19 @@ import (
 type Succession struct {
 	Generation   uint16
 	Predecessors []base.Incarnation
+	Pauses       []base.Pause
+}
+
+// ListHolds returns s.Pauses as holds of an instance of service. Their ids are above any that the instance allocates.
+func (s Succession) ListHolds(service string) (holds []*record.Hold) {
+	for index, pause := range s.Pauses {
+		method := base.MethodName{Service: service, Name: strings.TrimPrefix(pause.Method, service+".")}
+		holds = append(holds, &record.Hold{
+			ID: base.RecordID(math.MaxInt64 - int64(len(s.Pauses)-index)), ExpiresAt: record.Never,
+			Pause: &record.Pause{Method: method, Reason: pause.Reason, Operator: pause.Operator, PausedAt: base.NewWallTime(pause.PausedAt)},
+		})
+	}
+	return holds
 }
 
 // DrawIncarnation returns a random incarnation that has at least s.Generation, and a higher one than each of s.Predecessors.

@@ -37,7 +37,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	m.addPredecessors(m.meta.Incarnation)
 	m.addPredecessors(known...)
 	previous, meta := m.meta.Incarnation, m.editMeta()
-	meta.Incarnation = Succession{m.getMinGeneration(m.self.Name) + 1, meta.Predecessors}.DrawIncarnation(m.random)
+	meta.Incarnation = Succession{Generation: m.getMinGeneration(m.self.Name) + 1, Predecessors: meta.Predecessors}.DrawIncarnation(m.random)
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
 	meta.Shards = record.ShardState{IsTracked: true} // The backup may precede a shard move of release b445def9.
 	m.fencing.RequireConfirmations(nil)              // The new incarnation has no commit to lose.

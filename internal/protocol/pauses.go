@@ -28,16 +28,22 @@ func (m *Machine) isPaused(r *run) bool {
 func (r *run) isExecuting() bool { return r.current != nil && !r.parked }
 
 // parsePausedMethod returns the Name of record.Pause.Method for method, which is "SERVICE.NAME" or empty.
-func (m *Machine) parsePausedMethod(method string) (string, error) {
-	name, isOwn := strings.CutPrefix(method, m.self.Service+".")
+func parsePausedMethod(service, method string) (string, error) {
+	name, isOwn := strings.CutPrefix(method, service+".")
 	switch {
 	case method == "":
 		return "", nil
 	case !isOwn:
-		return "", base.Errorf(base.CodeInvalidArgument, "method %q is not %s.NAME; instance %s pauses only the methods of its own service",
-			method, m.self.Service, m.self.Name)
+		return "", base.Errorf(base.CodeInvalidArgument, "method %q is not %s.NAME; an instance pauses only the methods of its own service",
+			method, service)
 	}
 	return name, base.ValidateName("method", name)
+}
+
+// ValidatePause checks a pause of Succession.Pauses.
+func ValidatePause(service string, pause base.Pause) error {
+	_, err := parsePausedMethod(service, pause.Method)
+	return cmp.Or(err, (&base.PauseRequest{Reason: pause.Reason, Operator: pause.Operator}).Validate())
 }
 
 func matchPause(methodName string) func(*record.Hold) bool {
@@ -46,7 +52,7 @@ func matchPause(methodName string) func(*record.Hold) bool {
 
 // Pause stores a pause, unless its method has one. It returns the stored one.
 func (m *Machine) Pause(request *base.PauseRequest) (base.Pause, error) {
-	methodName, err := m.parsePausedMethod(request.Method)
+	methodName, err := parsePausedMethod(m.self.Service, request.Method)
 	if err := cmp.Or(err, request.Validate(), m.CheckActive(), m.checkFormat8("pause")); err != nil {
 		return base.Pause{}, err
 	}
@@ -92,7 +98,7 @@ func (m *Machine) checkHandler(name base.MethodName) error {
 
 // Resume deletes the pause whose PauseRequest.Method was method, and reports whether there was one.
 func (m *Machine) Resume(method string) (wasPaused bool, _ error) {
-	methodName, err := m.parsePausedMethod(method)
+	methodName, err := parsePausedMethod(m.self.Service, method)
 	if err := cmp.Or(err, m.CheckActive()); err != nil {
 		return false, err
 	}

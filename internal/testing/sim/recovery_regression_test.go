@@ -161,7 +161,8 @@ func TestRevisionsIncreaseAlthoughNoPeerKnowsTheEarlierRecovery(t *testing.T) {
 // createSuccessor gives a retired instance, whose node is starting on an empty disk, a new database.
 func (s *script) createSuccessor(retired *node, incarnation string) {
 	s.Sleep(5 * time.Second)
-	_, err := retired.Process.Kernel.CreateSuccessor(retired.Process.Context(), retired.Name, incarnation)
+	_, err := retired.Process.Kernel.CreateSuccessor(retired.Process.Context(), retired.Name,
+		callkernel.SuccessorOptions{Incarnations: []string{incarnation}})
 	require.NoError(s.t, err)
 }
 
