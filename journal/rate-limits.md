@@ -74,3 +74,25 @@ The rows with faults are from `-faults 72s`, with `-seed 5` and `-seed 7`. Their
 
 The example first allowed its provider 200 requests a second. `testbed run freight` offers 530 bookings a second, so it measured that limit: 151 to 157 bookings/s at a p50 of 9 s,
 against 264 to 280 at 0.3 s for b445def9. I first suspected the commit pacer, because the machine was busy. With 2,000, two pairs of runs had 277 and 279 against 278 and 252.
+
+## Under kills
+
+`go run ./internal/testing/bench/ratelimit -kills -probe-interval 100ms -faults 96s -print-faults` kills one of six nodes every 6 s, behind one tenant's 100,000 calls. The processes shared four cores
+of an AMD EPYC. The runs with seed 5 took 72 s, except for the second one of the first row. No second of any run had more than 100 requests.
+
+| Backlog | Seeds | Mean requests per second | Fewest in a sliding second | Slowest urgent call, ms | Slowest call of another tenant, ms |
+|---|---|---|---|---|---|
+| On one instance | 5, 5, 7, 9 | 92.5, 93.5, 92.8, 92.2 | 72, 78, 75, 72 | 79, 150, 156, 155 | 173, 125, 78, 224 |
+| On all (`-spread`) | 5, 7, 9 | 93.7, 93.1, 93.2 | 77, 77, 68 | 120, 168, 191 | 497, 590, 583 |
+
+With three such fleets on those cores at once, the mean was 85, one second had no request, and a call waited 1,256 ms. That run was not traced. With pauses among the faults, the mean was 89.1.
+
+The requests per 200 ms show three dips after a kill. The failover costs up to 9 requests. A second later, up to 18 more are missing, because a successor counts the open grants as used
+until they expire. The return of the instances repeats both. Reconnects show in none: a killed caller costs no request.
+
+So the mean meets the target of 90, and the worst second does not. At an even 95 a second, any failover of the busy instance above 53 ms leaves a second below 90.
+
+| Attempt at the second dip | Result |
+|---|---|
+| A pool for 100 ms instead of 250, and a validity of 0.4 s instead of 1 | Worse: a mean of 92.7 against 93.5, and 87 in the 2 s without faults, since the pool also hides the delays of commits. Removed |
+| Stored grants, so that a successor accepts their reports | Not built. It would gain about 1% at this rate of kills, and each borrower's link would have to outlast its session |
