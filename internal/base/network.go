@@ -69,3 +69,15 @@ type Conn interface {
 	// Close ends the connection. Frames that the operating system has accepted are still sent.
 	Close()
 }
+
+// HostMonitor is a Conn that can tell a host that is unreachable from a process that is only slow, whose host still acknowledges packets.
+type HostMonitor interface {
+	// IsHostUnreachable reports whether TCP has repeated a packet twice without an acknowledgement. It does not block.
+	IsHostUnreachable() bool
+}
+
+// IsHostUnreachable returns false if conn is no HostMonitor.
+func IsHostUnreachable(conn Conn) bool {
+	monitor, isMonitor := conn.(HostMonitor)
+	return isMonitor && monitor.IsHostUnreachable()
+}

@@ -51,6 +51,9 @@ func (s *stream) IsOutbound() bool { return s.isOutbound }
 
 func (s *stream) BufferedBytes() int { return s.link.conn.BufferedBytes() }
 
+// IsHostUnreachable implements base.HostMonitor.
+func (s *stream) IsHostUnreachable() bool { return base.IsHostUnreachable(s.link.conn) }
+
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // maxPrefixBytes bounds what appendDataFrame adds.

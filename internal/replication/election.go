@@ -76,7 +76,7 @@ func (g *group) handleRole(role raft.StateType) {
 func (g *group) tickFollower() {
 	n := g.node
 	unresponsiveDuration := n.clock - g.leaderSeenAt
-	if g.leader != nil && unresponsiveDuration > n.getTimeouts(g.leader).response {
+	if g.leader != nil && unresponsiveDuration > n.getLeaderTimeout(g.leader) {
 		g.leaderTimedOutAt = n.clock
 		g.setLeader(nil)
 	}
@@ -186,5 +186,5 @@ func (g *group) hasLiveLeaderOtherThan(candidate *peer) bool {
 	}
 	// The followers' ticks are not aligned, so the first one to time out is up to one interval ahead.
 	return g.leader != nil && g.leader != candidate &&
-		g.node.clock-g.leaderSeenAt < g.node.getTimeouts(g.leader).response-g.node.limits.HeartbeatInterval
+		g.node.clock-g.leaderSeenAt < g.node.getLeaderTimeout(g.leader)-g.node.limits.HeartbeatInterval
 }

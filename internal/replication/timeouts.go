@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
 
 // timeouts are those that a node applies to one peer. All are measured on Node.clock.
 type timeouts struct {
@@ -27,6 +31,18 @@ func (n *Node) getTimeouts(p *peer) timeouts {
 		return n.computeTimeouts(peerDelays{}, false)
 	}
 	return n.computeTimeouts(p.peerDelays, n.hasExtendedTimeout(p))
+}
+
+// getLeaderTimeout returns the time without a heartbeat after which a follower replaces leader. Congestion extends it for a process
+// that is starved, but the host of such a process still acknowledges packets (journal/unreachable-hosts.md).
+func (n *Node) getLeaderTimeout(leader *peer) time.Duration {
+	timeout := n.getTimeouts(leader).response
+	minTimeout := max(n.limits.ElectionTimeout, time.Duration(n.limits.TimeoutPerRoundTrip)*leader.roundTrip)
+	isOverdue := n.clock-leader.lastReceivedAt >= minTimeout-n.limits.HeartbeatInterval && !n.hasExtendedTimeout(leader)
+	if l := n.chooseLink(leader); timeout > minTimeout && isOverdue && l != nil && base.IsHostUnreachable(l.conn) {
+		return minTimeout
+	}
+	return timeout
 }
 
 // computeTimeouts derives every timeout from the limits, this node's congestion and the measured delays of a peer.

@@ -3,3 +3,5 @@ package transport
 func delayNextAck(uintptr) {}
 
 func limitRetransmissionDelay(uintptr) {}
+
+func countRetransmissions(uintptr) int { return 0 }

@@ -21,3 +21,12 @@ func limitRetransmissionDelay(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds) // The protocol also times out.
 	}
 }
+
+// countRetransmissions returns the retransmission timeouts since the peer's host last acknowledged data, or 0 if that is unknown.
+func countRetransmissions(descriptor uintptr) int {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Retransmits)
+}

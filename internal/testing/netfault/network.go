@@ -182,3 +182,6 @@ func (c *connection) markClosed() {
 	defer c.receiveMutex.Unlock()
 	c.isClosed.Store(true)
 }
+
+// IsHostUnreachable implements base.HostMonitor. The faults of a Layer are above TCP, and do not count.
+func (c *connection) IsHostUnreachable() bool { return base.IsHostUnreachable(c.Conn) }

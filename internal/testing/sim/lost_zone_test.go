@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
 )
 
 // The nodes of one of three zones stop at once, and close no connection.
@@ -45,4 +47,25 @@ func TestEveryInstanceServesWithinThreeSecondsOfLostZone(t *testing.T) {
 			return nil
 		}))
 	}
+}
+
+// Late ticks raise the election timeout to 5 s. That protects a leader whose process is starved, but not one whose host is gone.
+func TestCongestedFollowersWaitOnlyForLeaderWhoseHostAcknowledgesPackets(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		leader := f.findPreferredMachine()
+		for _, m := range f.machines {
+			m.TickDelay = 20 * time.Millisecond
+		}
+		f.callAllInstancesFor(15 * time.Second)
+		leader.Process.Pause()
+		f.callAllInstancesFor(3 * time.Second)
+		leader.Process.Resume()
+		if f.callAllInstancesFor(20 * time.Second); f.findRunningMachine() != leader {
+			return errors.New("a pause of 3 s has deposed the congested leader")
+		}
+		for _, other := range append(f.listOtherMachines(leader), f.caller) {
+			defer setLinkStates(leader, other, network.LinkDown, network.LinkDown)()
+		}
+		return f.callInstance(soleInstance, 2*time.Second)
+	})
 }

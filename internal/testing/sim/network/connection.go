@@ -16,6 +16,9 @@ const (
 	costPerByte      = 2 * time.Nanosecond
 )
 
+// secondRetransmissionDelay follows from Linux's shortest retransmission timeout, which doubles.
+const secondRetransmissionDelay = 650 * time.Millisecond
+
 // connection is one end of a connection. It implements base.Conn.
 type connection struct {
 	endpoint   *Endpoint
@@ -26,6 +29,8 @@ type connection struct {
 	// lastArrivalTime is when the latest packet reaches this end. No later one overtakes it.
 	lastArrivalTime  time.Duration
 	undeliveredBytes int
+	// firstUnacknowledgedAt is when this end began to send to a host that it cannot reach, or 0.
+	firstUnacknowledgedAt time.Duration
 	// unreadFrames have arrived. isReading is set while the first of them waits for the CPU.
 	unreadFrames        [][]byte
 	isReading, isPaused bool
@@ -80,6 +85,11 @@ func (c *connection) Send(frame []byte) {
 	if c.isClosed || c.endpoint.host.links[c.remote.endpoint.host].state == LinkDiscarding {
 		return
 	}
+	if c.reachesHost() {
+		c.firstUnacknowledgedAt = 0
+	} else if c.firstUnacknowledgedAt == 0 {
+		c.firstUnacknowledgedAt = c.getNetwork().world.Elapsed()
+	}
 	frame = bytes.Clone(frame)
 	c.undeliveredBytes += len(frame)
 	c.endpoint.process.ChargeCPU(sendFrameCost + time.Duration(len(frame))*costPerByte)
@@ -115,6 +125,13 @@ func (c *connection) receiveFrame(frame []byte) {
 
 func (c *connection) BufferedBytes() int {
 	return max(0, c.undeliveredBytes-c.getNetwork().SocketBufferBytes)
+}
+
+func (c *connection) reachesHost() bool { return c.endpoint.host.canDial(c.remote.endpoint.host) }
+
+// IsHostUnreachable implements base.HostMonitor.
+func (c *connection) IsHostUnreachable() bool {
+	return !c.reachesHost() && c.firstUnacknowledgedAt != 0 && c.getNetwork().world.Elapsed()-c.firstUnacknowledgedAt >= secondRetransmissionDelay
 }
 
 func (c *connection) Close() { c.closeWithError(errClosed) }
