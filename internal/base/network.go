@@ -39,7 +39,11 @@ type NetworkHandler interface {
 }
 
 // TakeoverError is the error of a dial to an instance that is changing its node. Its next leader will announce itself.
-type TakeoverError struct{ Cause error }
+type TakeoverError struct {
+	Cause error
+	// FollowsOutage says that the peer has had no leader for longer than a takeover.
+	FollowsOutage bool
+}
 
 func (e TakeoverError) Error() string { return e.Cause.Error() }
 func (e TakeoverError) Unwrap() error { return e.Cause }

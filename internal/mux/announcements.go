@@ -15,6 +15,8 @@ const (
 	announcementTimeout = 3 * time.Second
 	// An unanswered announcement starts a search at every announcementSearchRetries-th retry. Its peer has most likely failed too.
 	announcementSearchRetries = 4
+	// An unanswered dial to an instance that is down starts one at every outageSearchRetries-th.
+	outageSearchRetries = 8
 )
 
 // WatchAnnouncements sets the function that gets the name of each peer that announces itself to e. It must not block.
@@ -84,8 +86,19 @@ func (m *Mux) noteStreamLoss(s *stream) {
 	}
 }
 
+// isDown reports whether the dials to an instance whose stream was lost have failed for longer than a takeover, and no node has named a leader.
+// Its nodes then restart, and have no CPU time for the requests of all callers. Its next leader announces itself (journal/restarted-services.md).
+func (m *Mux) isDown(instance string) bool {
+	known := m.locations[instance]
+	return known != nil && known.announcementEnd != 0 && known.firstFailureAt != 0 &&
+		m.options.Scheduler.Now().Monotonic-known.firstFailureAt > announcementTimeout
+}
+
 // explainDialError marks cause if the peer of dial will announce itself when it can be reached again.
 func (m *Mux) explainDialError(dial *stream, cause error) error {
+	if dial.endpoint.isInstance && m.isDown(dial.peer) && dial.link != nil && !dial.link.isClosed {
+		return base.TakeoverError{Cause: cause, FollowsOutage: true}
+	}
 	if known := m.locations[dial.peer]; known != nil && dial.endpoint.isInstance && m.options.Scheduler.Now().Monotonic < known.announcementEnd {
 		return base.TakeoverError{Cause: cause}
 	}

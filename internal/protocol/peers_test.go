@@ -1,10 +1,13 @@
 package protocol
 
 import (
+	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 	sessionstate "github.com/gulmarfreight/callkernel/internal/protocol/session"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -90,4 +93,22 @@ func TestDrainClosesOtherConnectionOfItsPeer(t *testing.T) {
 
 	require.Len(t, m.listSessions(), 1)
 	require.Same(t, established, pair.caller.getSession())
+}
+
+func TestCallerWaitsForAnnouncementOfPeerThatRestarts(t *testing.T) {
+	pair := newTestPair(ShortHandler)
+	pair.startCall()
+	m, recorder, name := pair.caller.machine, &dialRecorder{testNode: pair.caller}, pair.callee.machine.self.Name
+	m.host = recorder
+	pair.commit(pair.caller, func() { m.closeSession(pair.caller.getSession(), nil) })
+	advanceTime := func(duration time.Duration) {
+		pair.now.Monotonic += duration
+		pair.commit(pair.caller, func() {})
+	}
+	advanceTime(m.limits.MaxDialBackoff)
+	pair.commit(pair.caller, func() { m.HandleDialError(name, base.TakeoverError{Cause: io.EOF, FollowsOutage: true}) })
+	advanceTime(2 * m.limits.MaxDialBackoff)
+	require.Len(t, recorder.dialedPeers, 1)
+	pair.commit(pair.caller, func() { m.HandleAnnouncement(name) })
+	require.Len(t, recorder.dialedPeers, 2)
 }
