@@ -41,8 +41,7 @@ type connection struct {
 	// hasWriter is set while the writer goroutine runs. Otherwise nothing waits to be sent.
 	hasWriter      bool
 	isOutputClosed bool
-	// wasFrameFull says that the latest frame had chunkBytes or more.
-	wasFrameFull bool
+	series         frameSeries
 	// resumed is nil unless reading is paused. Closing it ends the pause.
 	resumed chan struct{}
 }
@@ -58,7 +57,7 @@ func (c *connection) BufferedBytes() int {
 }
 
 // Send writes on the calling goroutine, unless that has met another sender. The frames of concurrent senders then share their
-// TLS records and system calls (journal/other-paths.md). A series of frames of chunkBytes or more is left to the writer goroutine,
+// TLS records and system calls (journal/other-paths.md). The rest of a long frameSeries is left to the writer goroutine,
 // so that a large commit is encrypted for each follower in parallel, and during the leader's own sync (journal/large-payloads.md).
 func (c *connection) Send(frame []byte) {
 	isContended := !c.mutex.TryLock()
@@ -66,13 +65,12 @@ func (c *connection) Send(frame []byte) {
 		c.mutex.Lock()
 	}
 	defer c.mutex.Unlock()
-	isSeries := c.wasFrameFull && len(frame) >= chunkBytes
-	c.wasFrameFull = len(frame) >= chunkBytes
+	isLongSeries := c.series.addFrame(len(frame), time.Now) > maxInlineSeriesBytes
 	switch {
 	case c.isOutputClosed: // The frame is dropped.
 	case c.hasWriter:
 		c.queue.pushFrame(frame)
-	case len(frame) > maxSegmentBytes, isSeries, isContended && len(frame) <= maxCoalescedFrameBytes:
+	case len(frame) > maxSegmentBytes, isLongSeries, isContended && len(frame) <= maxCoalescedFrameBytes:
 		c.queue.pushFrame(frame)
 		c.startWriterLocked(nil)
 	default:
