@@ -29,6 +29,25 @@ With the first and the last change, three alternating runs on a quiet machine:
 
 **`capacity` stays slightly above b445def9,** at 2.4 times its rate: 106 MiB at 3,024 calls a second per core against 100 at 1,243, in one run each with only the first change. Its files stay below 32 MiB.
 
+## Scratch buffers
+
+`capacity` and `latency` were still 4 to 5% above b445def9. I had expected entries again. But they were a third of a node's live heap in `capacity`, and reused buffers half. In `latency`, the process had 2.5 MiB
+less anonymous memory than b445def9, and 2.8 MiB more of its executable, whose pages all processes share.
+
+| Change | Live heap per node before it |
+|---|---|
+| The log's direct writes share one aligned buffer. A `sync.Pool` had kept one per processor, and grown each separately | 1.7 MB of 22 in `capacity`, and 8% of the allocated bytes. 0.9 MB of 9 in `latency` |
+| The zeros that extend a log file have one buffer, instead of enlarging those of both batches | 0.7 MB in `latency`, of which half remains while a file grows |
+| A follower's buffer fits its longest run of pages, instead of all its edits | 0.5 MB in `latency` |
+
+| Peak RSS in MiB, alternating on a quiet machine | b445def9 | With the first change |
+|---|---|---|
+| `capacity` at 3,024 calls a second per core | 122; 138; 128 | 93; 106; 102 |
+| `dense` | 275; 250; 270 | 201; 190; 190 |
+| `latency` | 58; 56; 58 | 58; 54; 60 |
+
+A whole run of `capacity` compares different rates, since its search ends at the capacity of each version.
+
 ## Not built
 
 Reading applied entries from the log's files instead of keeping them would remove most of the rest. But the entries are also ballast: with one copy, the collector takes 6.5% of `dense` instead of 1.7.
