@@ -26,7 +26,7 @@ At a53895c3, on four shared cores. Each sample belongs to the innermost function
 | `encoding/json`; walks of the stack | 1.6; 1.4 | 0.4; below 0.2 |
 | Go's collector, sweeper and scavenger | 2.4 | 1.1 |
 
-The rest is hundreds of functions of at most 1%, and in `sparse` Raft's 3.6%. In `sparse`, an ordinary system call woke the monitor thread 7.5 times a second per node, from ten places, of which none had over a quarter.
+The rest is hundreds of functions of at most 1%, and in `sparse` Raft's 3.6%. In `sparse`, an ordinary system call woke the monitor thread 7.5 times a second per node, from about ten call sites, the largest with about a quarter.
 
 ## Variants in `dense`
 
@@ -84,7 +84,7 @@ It had seemed so on a host for which the virtual CPUs waited 2 to 71 s per run. 
 | p99 of cancels, ms | 27; 25; 20; 23; 69; 28; 33 | 28; 25; 28; 31; 19; 27; 32 |
 
 In both, the cancels above 20 ms cluster after the kills. **On cores that other programs saturate, it is slower:** at half the rate, on four cores beside builds, the p50 was 17; 12; 18 ms against 12; 11; 13,
-the p99 of all calls 105; 77; 96 against 102; 88; 89, and that of cancels 61; 35; 72 against 44; 38; 48. It made 11 to 19% fewer syncs, so I attribute that to the pacing, which a foreign load does not answer.
+the p99 of all calls 105; 77; 96 against 102; 88; 89, and that of cancels 61; 35; 72 against 44; 38; 48. It made 11 to 19% fewer syncs, so I attribute that to the pacing, which cannot shorten the queues that other programs cause.
 
 ## The other paths
 

@@ -46,6 +46,7 @@ less anonymous memory than b445def9, and 2.8 MiB more of its executable, whose p
 | `dense` | 275; 250; 270 | 201; 190; 190 |
 | `latency` | 58; 56; 58 | 58; 54; 60 |
 
+With all three changes, `latency` had 56; 57; 54; 55 MiB against 57; 59; 57; 57. With `--skip-floor` it had 60 to 63 in six runs, for which b445def9 was not measured.
 A whole run of `capacity` compares different rates, since its search ends at the capacity of each version.
 
 ## Not built
