@@ -66,6 +66,8 @@ func changeSnapshot(source snapshotSource) corruption {
 	}
 }
 
+func addGap(r *record) { r.Gaps = append(r.Gaps, period{}) }
+
 func removeSnapshotInstance(r *record) {
 	for _, s := range r.Snapshots {
 		delete(s.States, r.Instances[0])

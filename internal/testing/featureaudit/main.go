@@ -28,7 +28,7 @@ import (
 var (
 	seedFlag     = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the faults and the requests")
 	durationFlag = flag.Duration("duration", time.Minute, "duration of the load of each scenario")
-	parallelFlag = flag.Int("parallel", 3, "number of concurrent scenarios; one that measures latencies runs alone")
+	parallelFlag = flag.Int("parallel", 4, "number of concurrent scenarios; one that measures latencies runs alone")
 	outputFlag   = flag.String("output", "", "directory for the logs and records (default: a new temporary directory)")
 	commandFlag  = flag.String("command", "", "path of the callkernel command (default: built from this module)")
 	nodeFlag     = flag.String("node", "", "internal: run a node with these options")

@@ -40,7 +40,9 @@ type promise struct {
 var promises = []promise{
 	{promiseEffects, checkEffects, []corruption{repeatDoneEffect, removeDoneEffect, cancelDoneCall}},
 	{promiseResultHook, checkResultHooks, []corruption{repeatEffect(kindResult), removeEffect(kindResult)}},
-	{promiseRestoreTime, checkRestoreTimes, []corruption{shiftSnapshots(2 * time.Second), shiftSnapshots(-time.Second), changeSnapshot(sourceRestore)}},
+	{promiseRestoreTime, checkRestoreTimes, []corruption{
+		shiftSnapshots(2 * time.Second), shiftSnapshots(-time.Second), changeSnapshot(sourceRestore), addGap,
+	}},
 	{promiseCompleteReads, checkCompleteReads, []corruption{shiftSnapshots(time.Second), removeSnapshotInstance}},
 	{promiseArchiveErrors, nil, []corruption{changeAnswer(promiseArchiveErrors)}},
 	{promiseRepair, checkRepairs, []corruption{removeBooking, repeatRepair}},

@@ -11,7 +11,9 @@ type record struct {
 	ProviderRequests []providerRequest
 	Expectations     []expectation
 	Snapshots        []snapshot
-	Repairs          []repair
+	// Gaps are those of the archive that no load has caused.
+	Gaps    []period
+	Repairs []repair
 	// Bookings and AppliedRepairs are the final rows of the tables bookings and repairs.
 	Bookings, AppliedRepairs []namedRow
 	ServiceRestores          []serviceRestore
@@ -30,6 +32,10 @@ type record struct {
 type period struct{ Start, End time.Time }
 
 func (p period) containsTime(t time.Time) bool { return !t.Before(p.Start) && !t.After(p.End) }
+
+func (p period) overlapsPeriod(other period) bool {
+	return p.containsTime(other.Start) || other.containsTime(p.Start)
+}
 
 // call is a call as its client sees it.
 type call struct {

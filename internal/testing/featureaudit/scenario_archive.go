@@ -45,8 +45,11 @@ func newArchiveScenario(createArchive func(*driver) []archiveFault, retention ti
 		d.expectEqual(promiseCompleteReads, "the damage of the merged file", "", damage)
 		d.recordRows(sourceMerge, end, merged)
 		listings := d.verifyArchive()
-		d.expectEqual(promiseArchiveErrors, "whether an instance has a gap", false,
-			slices.ContainsFunc(listings, func(l archiveListing) bool { return len(l.Periods) != 1 }))
+		for _, listing := range listings {
+			for index, later := range listing.Periods[1:] {
+				appendRecord(d, &d.record.Gaps, period{listing.Periods[index].Until, later.From})
+			}
+		}
 		if retention == 0 {
 			d.restoreRandomTimes(load, 40)
 			d.expectArchiveRefusals(load)
@@ -110,11 +113,38 @@ func runGapScenario(d *driver) {
 	d.restoreRandomTimes(after, 2)
 	for range 6 {
 		at, directory := outage.Start.Add(d.drawDuration(0, recovery.End.Sub(outage.Start))), d.newPath("restore")
-		if _, isRestored := d.restoreFiles(at, directory); !isRestored {
+		if _, refusal := d.restoreFiles(at, directory); refusal != "" {
 			d.expectExitCode(promiseArchiveErrors, 0, "restore", "-s", calleeService, "--at", formatTimeFlag(at), "--to", directory, "--allow-earlier")
 			d.recordFiles(sourceEarlierRestore, at, directory)
 		}
 		requireNoError(os.RemoveAll(directory))
+	}
+	d.waitForOpenCalls()
+	d.recordEffects()
+}
+
+// runNewReplicaScenario replaces each disk in turn during a short outage of the archive. It shows the known issue that checkGaps accepts.
+func runNewReplicaScenario(d *driver) {
+	breakLinks := createDirectoryArchive(d)[0]
+	d.startServices()
+	nodes := d.listNodes(calleeService)
+	before := runPhase(3*time.Second, d.newDepositLoop(50))
+	d.requireRestore(time.Now(), time.Now().Add(progressTimeout))
+	outage := runPhase(6*time.Second, d.newDepositLoop(50), func(ctx context.Context) {
+		d.recordFault(faultArchive, calleeService, func() {
+			defer breakLinks(nodes)()
+			for _, n := range nodes {
+				d.recordFault(faultDiskLoss, n.Name, func() { d.injectFault(faultDiskLoss, n, time.Second) })
+				time.Sleep(time.Second)
+				d.waitForReplicas(calleeService)
+			}
+			<-ctx.Done()
+		})
+	})
+	time.Sleep(5 * time.Second) // The base copies follow.
+	after := runPhase(3*time.Second, d.newDepositLoop(50))
+	for _, p := range []period{before, outage, after} {
+		d.restoreRandomTimes(p, 3)
 	}
 	d.waitForOpenCalls()
 	d.recordEffects()

@@ -40,11 +40,12 @@ func (d *driver) deleteAndRepairBookings() {
 		directory, r.Copy = d.saveBackup()
 	}
 	d.callEveryInstance(deleteBookingsMethod, r.Key)
-	d.waitUntil("the archive has the time before the deletion", func() (isRestored bool) {
+	d.waitUntil("the archive has the time before the deletion", func() bool {
+		var refusal string
 		if !usesBackup {
-			r.Copy, isRestored = d.restoreFiles(at, directory)
+			r.Copy, refusal = d.restoreFiles(at, directory)
 		}
-		return usesBackup || isRestored
+		return refusal == ""
 	})
 	script := fmt.Sprintf(`INSERT OR IGNORE INTO bookings SELECT * FROM restored.bookings; INSERT INTO repairs VALUES ('%s')`, r.Key)
 	requireNoError(os.WriteFile(r.Key, []byte(script), 0o600))

@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"hash/crc64"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -113,30 +115,37 @@ func (d *driver) saveBackup() (directory string, _ snapshot) {
 
 func formatTimeFlag(t time.Time) string { return t.Format(time.RFC3339Nano) }
 
-// restoreFiles records a restore of the time at, unless that is outside the archive.
-func (d *driver) restoreFiles(at time.Time, directory string) (_ snapshot, isRestored bool) {
+var gapPattern = regexp.MustCompile(`it has a gap from (\S+) until (\S+)\. `)
+
+// restoreFiles records a restore of the time at, unless that is outside the archive. It then returns the command's message.
+func (d *driver) restoreFiles(at time.Time, directory string) (_ snapshot, refusal string) {
 	result := d.runCommand("restore", "-s", calleeService, "--at", formatTimeFlag(at), "--to", directory)
 	if result.ExitCode != exitNotFound {
 		subject := fmt.Sprintf("the exit code of a restore of %s with the message %q", formatTime(at), result.Error)
 		d.expectEqual(promiseRestoreTime, subject, 0, result.ExitCode)
 	}
 	if result.ExitCode != 0 {
-		return snapshot{}, false
+		return snapshot{}, fmt.Sprint("exit code ", result.ExitCode, ": ", result.Error)
 	}
-	return d.recordFiles(sourceRestore, at, directory), true
+	return d.recordFiles(sourceRestore, at, directory), ""
 }
 
-// requireRestore repeats a restore until the archive has the time at, which it must before deadline.
+// requireRestore repeats a restore until the archive has the time at. At deadline, it records the gap that the command names, or a violation.
 func (d *driver) requireRestore(at, deadline time.Time) {
 	directory := d.newPath("restore")
 	defer os.RemoveAll(directory)
-	for ; ; time.Sleep(500 * time.Millisecond) {
-		_, isRestored := d.restoreFiles(at, directory)
-		if isRestored || time.Now().After(deadline) {
-			d.expectEqual(promiseRestoreTime, "whether the archive has the time "+formatTime(at), true, isRestored)
-			return
-		}
+	_, refusal := d.restoreFiles(at, directory)
+	for ; refusal != "" && time.Now().Before(deadline); _, refusal = d.restoreFiles(at, directory) {
+		time.Sleep(500 * time.Millisecond)
 	}
+	bounds := gapPattern.FindStringSubmatch(refusal)
+	if bounds == nil {
+		d.expectEqual(promiseRestoreTime, "the refusal of the time "+formatTime(at), "", refusal)
+		return
+	}
+	var gap period
+	requireNoError(errors.Join(gap.Start.UnmarshalText([]byte(bounds[1])), gap.End.UnmarshalText([]byte(bounds[2]))))
+	appendRecord(d, &d.record.Gaps, gap)
 }
 
 // restoreRandomTimes restores count times of p.
