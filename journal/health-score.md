@@ -128,3 +128,27 @@ Each was switched off alone, and the simulator's tests of links, moves and slow 
 
 I did not switch off the election timeout, the stalled log, the hung kernel, the record's suspicion, the score with its probe, the balancer, the budget or the accept gate. Each is the only one for its fault.
 Against b445def9, four overload controllers and delays and two penalties went, and the score, the budget, the transfer's backoff, the accept gate and the takeover's priority came. **So their number has hardly fallen.**
+
+## A link of 200 kbit/s, traced
+
+A log of the score on each tick showed three phases. The link's burst hides the fault for 3 to 6 s. The round trip then grows by about 200 ms a second, and the verdict took 2 to 2.5 s.
+By then the link dropped packets, so the final commit used its whole 1.5 s, and the transfer waited up to 2.7 s for retransmissions.
+
+A tick in which the round trip has grown by an eighth now counts three more times. One step, as from a changed route, does not.
+
+| Seconds until the move, eight runs at once | Fastest; median; slowest |
+|---|---|
+| Before, 15 runs | 6.9; 8.6; 10.5 |
+| After, 16 runs | 4.6; 7.2; 8.4 |
+
+## The count
+
+The issue was to have fewer mechanisms than b445def9. **That is missed.** I count what has its own state and threshold.
+
+| | In both | Only in b445def9 | Only now | b445def9; now |
+|---|---|---|---|---|
+| Failure detectors | Election timeout, stalled log, test of a link, the record's suspicion, hung kernel, unresponsive replica, crashed node | | Health score, CPU probe, [unacknowledged packets](unreachable-hosts.md) | 7; 10 |
+| Penalties and delays of moves | Hold, hung kernel, regained leadership, silent leader, congestion | The preferred node's exit, the balancer's interval | Idle host, failed transfer, budget, a link under congestion, the first election | 7; 10 |
+| Overload controllers | The nine that remain of [that table](overload-controllers.md#each-controller-alone), the drain's pacer, the interval between commits | Frames per batch, throttling until the first lift, holding a `Demand` | Accept gate, takeover priority, [backoff during a restart](restarted-services.md) | 14; 14 |
+
+None was removed after the table of removals above. The next candidate is the double count of a long queue, which the rule for growth may have made redundant.

@@ -171,3 +171,16 @@ Eight seeds take 1.61 to 1.73 s. Before, they took 1.63 to 2.41 s.
 At 4437d98f on 32 cores it starts in 30 s instead of 65. Two runs had a capacity of 1,495 calls a second, a goodput of 1.08 and 0.92, and **0.23 and 0.09** in the worst 5 s, which are those after the kill.
 The restart takes 1.7 to 2.5 s of them on a quarter of a core, and each caller then needs a handshake for a few dozen calls. Besides the simulator's attempts above, I let the gate also close while the writer's inputs wait for 30 ms.
 A third of the scenario, one run each, then had 0.12 instead of 0.00, with a restart that was 1 s faster by chance, and a mean of 1.06 instead of 1.16. That shows no gain, so it was dropped.
+
+## The wait for the preferred node, and G11
+
+That wait was half of the congestion timeout, so up to 4.75 s, although G11 allows 2 s. It is now at most one election timeout. With that bound, 0 to 3 of the 12 instances of
+[a model](restarted-services.md#the-model) started a second time. I did not run that model without it.
+
+## A regression of `failover-silent`
+
+Its slowest takeover rose from 1.3 to 1.5 s to 1.6 to 2.1 s, for a leader that only its followers reach. A log of every watch showed the cause in 7560cf43. Two callers had paused earlier, and advertised the highest
+timeout factor throughout their hold. The leader's tests of those links would have taken 8 s, so it left only when a link to a rarely used peer had failed too. Now only a slow link or processor raises that factor.
+Five runs on quiet cores took 1.33 to 1.53 s.
+
+A link within a service keeps the factor of its latest probe, which may be minutes old. After a pause that is 2, and its test then takes about 5 s instead of 2.
