@@ -868,7 +868,8 @@ The same model reviewer read every changed test, script and mutation. Nearly all
 
 ## Checks that changed after a53895c3
 
-The same model reviewer read these changes, and the product's changes beside them.
+The same model reviewer read these changes, and the product's changes beside them. In the latter it found only the panic below, and ran no fault test of its own.
+Of the new `historycheck` and `featureaudit`, it read only later changes.
 
 | Change | Verdict |
 |---|---|
@@ -876,6 +877,10 @@ The same model reviewer read these changes, and the product's changes beside the
 | `TestDeletedArchiveGetsAnotherBase` deletes at any time again (96e68367) | Stricter. But the fix **panicked** if a listing had no base and the manifest was readable just afterwards. `TestArchiveContinuesAfterListingThatOmitsItsBase` failed until that was fixed |
 | `fillAdmission` has a timeout of 24 hours instead of one (0b973ab9) | As strict. Its handlers report an hour, which would now leave no delay |
 | The audit's disks and commands move into packages (b78116b8) | As strict. The code is the same |
+| `historycheck` repeats a request after `invalid_argument` (745692f2) | It expects a later answer in place of that one. A request that is always refused is now repeated until its context ends |
+| The simulation of `callkernelpg` checks its counters only after 12 seeds (d581e08c) | As strict in a default run with PostgreSQL |
+| The freight example allows 2,000 requests a second instead of 200 (d559833a) | No check changed. `testbed run freight` no longer waits for that limit |
+| `featureaudit` accepts a gap that overlaps an outage of the archive and the loss of a disk (e7ab4ddb) | **Looser, for an open bug,** which is among the known issues. Any other gap fails, and a restore within one must be refused. `new-replicas` passes with or without the gap, so that bug has no test that fails |
 
 `docs/guarantees.md` was shortened by a sixth. G1 to G11 are unchanged, and each limit is still there. One had lost the stalled device, which is restored.
 Since b445def9, only G7 has become narrower, for the outcome that `Wait` returns early. Three entries do not meet the definition of a limit:
