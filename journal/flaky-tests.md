@@ -70,3 +70,8 @@ tests each, some under the race detector. Most runs also had pauses of the proce
 
 Load also hides races. The pair's test never failed in that loop, but did in 4 of 9 runs alone. So 894 tests then ran in a process each, the short ones nine times, and no other failed.
 That was without the race detector. The recovery's bug and the damaged page showed only with it, in a process of their own.
+
+## A fence after `Open` has returned
+
+At a load average of 400 on 32 cores, `TestBackupRefusesEmptyUnconfirmedDatabase` failed in 6 of 8 runs, and another test in 3. They expected `ErrFenced` from `Open`, which is documented to return a waiting kernel
+after its timeout of one or two seconds. That kernel was then fenced. `OpenAndGetFence` accepts the later fence only if `Open` took a second or more, and replaces `Open` in 11 such assertions.

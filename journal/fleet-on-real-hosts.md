@@ -70,6 +70,12 @@ f5f45707 then had 0 violations and 0 unfinished calls, a p99 of 1.7 s, no snapsh
 The slowest instance of each host needed 3.0 to 5.5 s. More than half of that passes before the opening: up to 0.8 s until the partition had reached every host, and then the election timeout,
 which grows with a follower's delays. A shorter timeout would depose leaders that are only starved. It was not tried here.
 
+## Fifth question
+
+A follower now replaces a leader [whose host acknowledges nothing](unreachable-hosts.md) after 1 s, and callers leave [a restarted service](restarted-services.md) its CPU time. Local models show a gain from each,
+but have a tenth of the takeovers, no stolen time and no tunnel, and do not reproduce the tail of the partition. Do 100 hosts now meet the two targets, and does a host that is only starved cause failovers under the new rule?
+The smallest clusters that answer this are the targets' own: one run of 130 s on 100 two-core hosts, and on 100 one-core hosts one run with faults, one without, and the floor.
+
 ## Why 1,000 hosts were not used
 
 That run is meant to follow once 100 hosts meet their targets, and they miss two: the p99 with faults, and the lost zone. It would take about 600 core-hours.

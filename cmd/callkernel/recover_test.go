@@ -59,7 +59,7 @@ func TestBackupOfRunningInstanceNeedsRecoveryWithoutAnyFenceReason(t *testing.T)
 	node.Stop()
 	d.restoreBackup(node)
 
-	require.ErrorIs(t, node.Open(), callkernel.ErrFenced)
+	require.ErrorIs(t, node.OpenAndGetFence(), callkernel.ErrFenced)
 	d.runCLI(0, "recover", "--database", node.Config.Path, "--cert", node.Config.TLS.CertFile)
 	node.Start()
 	assert.Equal(t, callkernel.StateInDoubt, node.GetStatus(id).State)

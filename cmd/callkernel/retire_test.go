@@ -53,7 +53,7 @@ func TestPeerThatNeverMetRetiredDatabaseRefusesIt(t *testing.T) {
 	d.web.Start()
 	d.waitForOutput("retired on 2 of 2 peers", "retire", "payments-1", "--yes")
 	d.stopNode(d.booking)
-	require.ErrorIs(t, d.payments.Open(), callkernel.ErrFenced)
+	require.ErrorIs(t, d.payments.OpenAndGetFence(), callkernel.ErrFenced)
 	d.waitForOutput("retired on 1 of 1 peers", "retire", "booking-1", "--yes") // It does not wait for the retired instance.
 }
 

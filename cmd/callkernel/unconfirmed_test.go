@@ -39,7 +39,7 @@ func TestBackupRefusesEmptyUnconfirmedDatabase(t *testing.T) {
 	d.startBlockedCharge("block")
 	d.stopNode(d.web)
 	d.web.Config.Path += ".empty"
-	require.ErrorIs(t, d.web.Open(), callkernel.ErrFenced)
+	require.ErrorIs(t, d.web.OpenAndGetFence(), callkernel.ErrFenced)
 	destination := filepath.Join(t.TempDir(), "backup.db")
 	output := captureCommand(t, "backup", "--database", d.web.Config.Path, destination)
 	assert.NotZero(t, output.exitCode)

@@ -41,7 +41,7 @@ func TestInterruptedRecoveryKeepsInstanceFenced(t *testing.T) {
 	})
 	interrupt()
 	require.ErrorIs(t, <-result, context.Canceled)
-	require.ErrorContains(t, callee.Open(), "its recovery has not finished")
+	require.ErrorContains(t, callee.OpenAndGetFence(), "its recovery has not finished")
 
 	caller.Restart()
 	report := recoverNode(t, callee)

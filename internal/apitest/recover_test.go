@@ -258,7 +258,7 @@ func TestCopyFencesItsOriginalBeforeItRunsAnything(t *testing.T) {
 	caller.Stop()
 
 	caller.Config.Path = originalPath
-	require.ErrorIs(t, caller.Open(), callkernel.ErrFenced)
+	require.ErrorIs(t, caller.OpenAndGetFence(), callkernel.ErrFenced)
 }
 
 func TestPeerThatLostItsDatabaseCannotConfirmCopy(t *testing.T) {
@@ -271,7 +271,7 @@ func TestPeerThatLostItsDatabaseCannotConfirmCopy(t *testing.T) {
 	_, err := callkernel.Recover(ctx, callee.Config, callkernel.RecoverOptions{Timeout: time.Millisecond, Force: true})
 	require.NoError(t, err)
 	callee.Start()
-	require.ErrorContains(t, caller.Open(), "peer payments-1 has lost its own database")
+	require.ErrorContains(t, caller.OpenAndGetFence(), "peer payments-1 has lost its own database")
 }
 
 func TestWaitErrorNamesMissingWitness(t *testing.T) {

@@ -119,7 +119,7 @@ func TestEmptyDatabaseIsFencedAfterCancelledDrain(t *testing.T) {
 	completeCall(t, booking, charge, 2)
 	payments.Stop()
 	payments.Config.Path += ".empty"
-	require.ErrorIs(t, payments.Open(), callkernel.ErrFenced)
+	require.ErrorIs(t, payments.OpenAndGetFence(), callkernel.ErrFenced)
 }
 
 func TestNewInstancesWorkWithoutTheirWitnesses(t *testing.T) {

@@ -191,7 +191,7 @@ func TestRetirementRefutesFenceOfPeerThatMissedIt(t *testing.T) {
 	callee.Environment.AdjustLimits = func(limits *base.Limits) { limits.VerifyTimeout = kerneltest.Timeout }
 	requireFence(t, callee)
 	latePeer.Stop()
-	require.ErrorIs(t, callee.Open(), callkernel.ErrFenced, "silence refutes nothing")
+	require.ErrorIs(t, callee.OpenAndGetFence(), callkernel.ErrFenced, "silence refutes nothing")
 
 	latePeer.Start()
 	informedPeer.Start()

@@ -33,9 +33,9 @@ func TestOpenFencesRestoredDatabase(t *testing.T) {
 			restore := backUpDatabase(t, restored)
 			completeCall(t, caller, charge, 2)
 			restore()
-			require.ErrorIs(t, restored.Open(), callkernel.ErrFenced)
+			require.ErrorIs(t, restored.OpenAndGetFence(), callkernel.ErrFenced)
 			peer.Stop()
-			require.ErrorIs(t, restored.Open(), callkernel.ErrFenced, "the fence is durable")
+			require.ErrorIs(t, restored.OpenAndGetFence(), callkernel.ErrFenced, "the fence is durable")
 		})
 	}
 }
@@ -115,7 +115,7 @@ func TestCallToLostDatabaseIsInDoubtUntilResolved(t *testing.T) {
 	callee.Stop()
 	kerneltest.WaitUntil(t, "the connection is closed", func() bool { return !getPeerStats(caller, callee).Connected })
 	callee.Config.Path += ".empty"
-	require.ErrorIs(t, callee.Open(), callkernel.ErrFenced)
+	require.ErrorIs(t, callee.OpenAndGetFence(), callkernel.ErrFenced)
 
 	inDoubtIDs, err := caller.Kernel.RetirePeer(ctx, "payments-1")
 	require.NoError(t, err)

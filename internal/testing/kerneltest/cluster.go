@@ -101,6 +101,23 @@ func (n *Node) Open() error {
 	return err
 }
 
+// OpenAndGetFence returns the error of Open. Only if Open has waited until its documented timeout, as on a stalled machine, it returns
+// the error with which the kernel then stops.
+func (n *Node) OpenAndGetFence() error {
+	const openTimeout = time.Second
+	previous, startTime := n.Kernel, time.Now()
+	if err := n.Open(); err != nil || time.Since(startTime) < openTimeout {
+		return err
+	}
+	select {
+	case <-n.Kernel.Done():
+	case <-n.Cluster.Context.Done():
+	}
+	opened := n.Kernel
+	n.Kernel = previous
+	return opened.Shutdown(context.Background())
+}
+
 // Start opens the kernel, calls Register and starts the kernel.
 func (n *Node) Start() {
 	n.Cluster.tb.Helper()
