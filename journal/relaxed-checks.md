@@ -877,6 +877,8 @@ Of the new `historycheck` and `featureaudit`, it read only later changes.
 | `TestDeletedArchiveGetsAnotherBase` deletes at any time again (96e68367) | Stricter. But the fix **panicked** if a listing had no base and the manifest was readable just afterwards. `TestArchiveContinuesAfterListingThatOmitsItsBase` failed until that was fixed |
 | `fillAdmission` has a timeout of 24 hours instead of one (0b973ab9) | As strict. Its handlers report an hour, which would now leave no delay |
 | The audit's disks and commands move into packages (b78116b8) | As strict. The code is the same |
+| A selection of the status page outlasts paging, and `purge` of an unknown id exits with 4 (81a17c6b) | Forced by deliberate changes, and exact. The page must still not pause |
+| `TestBacklogGetsOneTurnUnderASharedLimit` allows 45 s instead of 600 (fcf63ef4) | Stricter |
 | `historycheck` repeats a request after `invalid_argument` (745692f2) | It expects a later answer in place of that one. A request that is always refused is now repeated until its context ends |
 | The simulation of `callkernelpg` checks its counters only after 12 seeds (d581e08c) | As strict in a default run with PostgreSQL |
 | The freight example allows 2,000 requests a second instead of 200 (d559833a) | No check changed. `testbed run freight` no longer waits for that limit |
