@@ -882,6 +882,7 @@ Of the new `historycheck` and `featureaudit`, it read only later changes.
 | `historycheck` repeats a request after `invalid_argument` (745692f2) | It expects a later answer in place of that one. A request that is always refused is now repeated until its context ends |
 | The simulation of `callkernelpg` checks its counters only after 12 seeds (d581e08c) | As strict in a default run with PostgreSQL |
 | The freight example allows 2,000 requests a second instead of 200 (d559833a) | No check changed. `testbed run freight` no longer waits for that limit |
+| `OpenAndGetFence` replaces `Open` in 11 assertions (144a3373) | **Looser** in time only, and right: `Open` is documented to return a waiting kernel after its timeout. The kernel must still stop with the same error, before any `Start`, and an early success still fails. An `Open` that always waits out its timeout before the fence would now pass |
 | `featureaudit` accepts a gap that overlaps an outage of the archive and the loss of a disk (e7ab4ddb) | **Looser, for an open bug,** which is among the known issues. Any other gap fails, and a restore within one must be refused. `new-replicas` passes with or without the gap, so that bug has no test that fails |
 
 `docs/guarantees.md` was shortened by a sixth. G1 to G11 are unchanged, and each limit is still there. One had lost the stalled device, which is restored.
