@@ -89,6 +89,12 @@ The script's link has a burst of 20 kB and barely less than the load needs, so t
 **So one run in eight still misses 10 s.** In that of 13.8 s the score was between 45 and 180 ms for 6 s, and the move took 1.3 s. I did not try a lower threshold, which would move instances between healthy zones.
 In three of eight runs the successor, and in more a caller, then took the full link for a broken one and handed over too. A slow node now advertises the highest timeout factor.
 
+## A full disk is no interruption
+
+`full-leader-fails-forwarded-submit` failed in one of five runs on a loaded machine: `status` called a node with free space slow for over 60 s. I first suspected the handovers of another node's full disk, but
+transfers never count. The node's own log had been full for over a second, twice within 16 s, and each counted as a stalled log: 250 ms on the score, the advice to look for pauses, and a hold that the
+next such pair doubled to 60 s. A full disk already moves the instances for as long as it lasts, so neither the stall nor a failover counts while the log is full.
+
 ## Committing without the leader's disk
 
 Not built. SQLite's commit would precede the leader's log, so after a crash the database could be ahead of it, which recovery and the restart proof exclude. The WAL and its checkpoints use the same disk.

@@ -20,6 +20,9 @@ func (n *Node) getFreeBytes() int64 {
 	return n.options.Environment.FileSystem.GetFreeBytes(n.options.LogDirectory)
 }
 
+// isLogFull reports whether the latest write to the log has failed with base.CodeDiskFull.
+func (n *Node) isLogFull() bool { return base.GetCode(n.log.err) == base.CodeDiskFull }
+
 func (n *Node) measureFreeSpace() {
 	n.freeBytes = n.getFreeBytes() - int64(n.log.current.partBytes+n.log.next.partBytes)
 }
@@ -38,7 +41,7 @@ func (n *Node) hasSpaceForParts(entries []*raftpb.Entry) bool {
 func (g *group) checkSpace(span Span, entryBytes int) error {
 	n, l := g.node, g.leadership
 	switch missingBytes := int64(len(n.log.next.data)+entryBytes+logReserveBytes) - n.log.spareBytes; {
-	case base.GetCode(n.log.err) == base.CodeDiskFull:
+	case n.isLogFull():
 		return n.log.err
 	case missingBytes > 0 && g.Configuration.isSoleVoter(n.options.Name) && n.getFreeBytes() < missingBytes: // No other node can take over.
 		return base.Errorf(base.CodeDiskFull, "the replication log in %s has no space for a commit of %d bytes", n.options.LogDirectory, entryBytes)

@@ -41,7 +41,7 @@ func (g *group) setLeader(p *peer) {
 	}
 	if g.leaderSeenAt, g.hasKnownLeader = g.node.clock, true; g.mayFailOver {
 		g.mayFailOver = false
-		g.node.health.recordInterruption(g.node.scheduler.Now().Monotonic, g.node.limits.ElectionTimeout)
+		g.node.recordOutage(g.node.scheduler.Now().Monotonic)
 	}
 	if g.isCampaigning {
 		g.isCampaigning = false

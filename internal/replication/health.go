@@ -127,13 +127,21 @@ func (h *health) recordInterruption(now, length time.Duration) {
 	h.interruptedAt = now
 }
 
+// recordOutage takes a stalled log or a failover. One that a full disk causes is no interruption: that fault moves the instances by
+// itself, and says nothing about the node's speed once it has space again.
+func (n *Node) recordOutage(now time.Duration) {
+	if !n.isLogFull() {
+		n.health.recordInterruption(now, n.limits.ElectionTimeout)
+	}
+}
+
 // tickHealth takes the lateness of the tick.
 func (n *Node) tickHealth(now, tickDelay time.Duration) {
 	h := &n.health
 	if h.tickDelays.add(tickDelay); tickDelay >= minInterruption {
 		h.recordInterruption(now, tickDelay)
 	} else if n.isLogStalled() {
-		h.recordInterruption(now, n.limits.ElectionTimeout)
+		n.recordOutage(now)
 	}
 	if count := n.counters.LogSyncs - h.syncCount; count > 0 {
 		h.syncs.add((n.counters.LogSyncDuration - h.syncDuration) / time.Duration(count))

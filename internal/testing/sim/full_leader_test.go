@@ -34,3 +34,19 @@ func TestSubmitWaitsForFullLeaderOnlyIfOthersHaveSpace(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeIsNotSlowAfterItsDiskWasRepeatedlyFull(t *testing.T) {
+	runFleetScript(t, keyedTrucks, 3, func(f *fleet) error {
+		preferred := f.findPreferredMachine()
+		for range 3 {
+			preferred.Disk.FreeBytes = disk.NoOverwrites
+			f.callAllInstancesFor(3 * time.Second)
+			preferred.Disk.FreeBytes = disk.Unlimited
+			f.callAllInstancesFor(3 * time.Second)
+		}
+		if stats := preferred.Process.Node.GetStats(); stats.Health.Interruptions != 0 || stats.Problem != "" {
+			return fmt.Errorf("the node with free space has the health %+v and the problem %q", stats.Health, stats.Problem)
+		}
+		return f.waitUntilRunningOn(preferred, 20*time.Second)
+	})
+}
