@@ -28,7 +28,7 @@ func (db *DB) borrowReplica(replica *Replica, hook CommitHook, sliceBytes int) (
 // publishChecksums tells a backup in any process which checksum its snapshot of a leader must have.
 func (db *DB) publishChecksums() {
 	if capture := db.layer.Capture; capture != nil {
-		db.writer.GetSharedValue().Store(uint64(capture.GetVisibleChecksums()))
+		db.writer.SetSharedValue(uint64(capture.GetVisibleChecksums()))
 	}
 }
 

@@ -13,7 +13,11 @@ const freezeProbeLifetime = 2 * time.Millisecond
 // pages, so a write of zero bytes waits in a system call instead (journal/bugs/frozen-disk-stops-whole-process.md).
 //
 // The zero value is ready. It is not safe for concurrent use.
-type FreezeProbe struct{ passedAt time.Time }
+type FreezeProbe struct {
+	passedAt time.Time
+	// isOnTmpfs is valid if hasFileSystemType.
+	hasFileSystemType, isOnTmpfs bool
+}
 
 // WaitUntilWritable returns once the file system of descriptor has recently accepted writes.
 func (p *FreezeProbe) WaitUntilWritable(descriptor int) {

@@ -65,9 +65,7 @@ func OpenMappedFile(path string, hooks base.FileHooks, syncs *SyncTracker) (base
 	}
 	descriptor := int(file.Fd())
 	mapping, _ := unix.Mmap(descriptor, 0, mappedBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED) // It is optional.
-	var volume unix.Statfs_t
-	canFreeze := unix.Fstatfs(descriptor, &volume) != nil || volume.Type != unix.TMPFS_MAGIC
-	mapped := &mappedFile{systemFile: systemFile{file}, descriptor: descriptor, canFreeze: canFreeze, syncs: syncs, mapping: mapping}
+	mapped := &mappedFile{systemFile: systemFile{file}, descriptor: descriptor, canFreeze: !isOnTmpfs(descriptor), syncs: syncs, mapping: mapping}
 	return hooks.WrapFile(mapped, path), nil
 }
 

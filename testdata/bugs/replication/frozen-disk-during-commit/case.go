@@ -1,0 +1,1 @@
+../frozen-disk-stops-whole-process/case.go
