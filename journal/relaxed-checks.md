@@ -868,7 +868,7 @@ The same model reviewer read every changed test, script and mutation. Nearly all
 
 ## Checks that changed after a53895c3
 
-The same model reviewer read these changes, and the product's changes beside them. In the latter it found only the panic below, and ran no fault test of its own.
+The same model reviewer read these changes up to 8826c0d7, and the product's changes beside them. In the latter it found only the panic below, and ran no fault test of its own.
 Of the new `historycheck` and `featureaudit`, it read only later changes.
 
 | Change | Verdict |
