@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -40,6 +41,14 @@ type inventoryBuilder struct {
 	verify func(byteCount int64)
 	// unverified are listed objects that wait to be read together.
 	unverified []Object
+	problems   []problem
+}
+
+// problem concerns the data at an index of a history, as parseDataName returns them.
+type problem struct {
+	history     history
+	index       uint64
+	description string
 }
 
 // BuildInventory lists the archive of instance. Unless noteVerified is nil, it also reads and verifies each object, and passes its size.
@@ -63,22 +72,39 @@ func (r *Reader) BuildInventory(ctx context.Context, instance string, noteVerifi
 	if err := s.verifyObjects(ctx); err != nil {
 		return s.Inventory, err
 	}
-	_, err = r.PlanRestore(ctx, Target{Instance: instance})
-	if len(s.Problems) == 0 {
-		err = s.noteProblem(err)
-	} else if base.GetCode(err) == base.CodeCorrupt {
-		err = nil
+	if err := s.reportProblems(ctx); err != nil {
+		return s.Inventory, err
 	}
-	return s.Inventory, err
+	if _, err = r.PlanRestore(ctx, Target{Instance: instance}); base.GetCode(err) != base.CodeCorrupt {
+		return s.Inventory, err
+	}
+	if len(s.Problems) == 0 {
+		s.Problems = append(s.Problems, err.Error())
+	}
+	return s.Inventory, nil
 }
 
 // noteProblem records an error with CodeCorrupt, and returns any other.
-func (s *inventoryBuilder) noteProblem(err error) error {
+func (s *inventoryBuilder) noteProblem(h history, index uint64, err error) error {
 	if base.GetCode(err) != base.CodeCorrupt {
 		return err
 	}
-	s.Problems = append(s.Problems, err.Error())
+	s.problems = append(s.problems, problem{h, index, err.Error()})
 	return nil
+}
+
+// reportProblems omits the data that precedes every remaining base, since the retention can have deleted it after the listing.
+func (s *inventoryBuilder) reportProblems(ctx context.Context) error {
+	if len(s.problems) == 0 {
+		return nil
+	}
+	bases, err := s.client.listBases(ctx)
+	for _, p := range s.problems {
+		if slices.ContainsFunc(bases, func(b baseName) bool { return cmp.Or(b.history.compare(p.history), cmp.Compare(b.start, p.index)) <= 0 }) {
+			s.Problems = append(s.Problems, p.description)
+		}
+	}
+	return err
 }
 
 func (s *inventoryBuilder) addHistory(ctx context.Context, bases []baseName) error {
@@ -86,7 +112,7 @@ func (s *inventoryBuilder) addHistory(ctx context.Context, bases []baseName) err
 	for _, b := range bases {
 		if err := s.client.checkParts(ctx, b, func(part Object) error { return s.addObject(ctx, part) }); err == nil {
 			complete = append(complete, b)
-		} else if err := s.noteProblem(err); err != nil {
+		} else if err := s.noteProblem(b.history, b.start, err); err != nil {
 			return err
 		}
 	}
@@ -118,9 +144,10 @@ func (s *inventoryBuilder) addHistory(ctx context.Context, bases []baseName) err
 func (s *inventoryBuilder) checkBreak(ctx context.Context, last uint64, next segmentName) error {
 	content, err := s.client.getSegment(ctx, next)
 	if err == nil && content.origin < next.after {
-		s.Problems = append(s.Problems, fmt.Sprintf("the commits of history %d from index %d to %d are missing", next.history.ordinal, last+1, next.after))
+		description := fmt.Sprintf("the commits of history %d from index %d to %d are missing", next.history.ordinal, last+1, next.after)
+		s.problems = append(s.problems, problem{next.history, next.after, description})
 	}
-	return s.noteProblem(err)
+	return s.noteProblem(next.history, next.last, err)
 }
 
 func (s *inventoryBuilder) addPeriod(run segmentName, bases []baseName) {
@@ -154,9 +181,10 @@ func (s *inventoryBuilder) verifyObjects(ctx context.Context) error {
 			defer buffers.Put(buffer)
 			*buffer, err = s.client.getObject(ctx, objects[index].Name, *buffer)
 			s.verify(objects[index].Size)
+			h, dataIndex, _ := s.client.parseDataName(objects[index].Name) // addObject gets only segments and parts.
 			mutex.Lock()
 			defer mutex.Unlock()
-			return s.noteProblem(err)
+			return s.noteProblem(h, dataIndex, err)
 		})
 	})
 }

@@ -1,11 +1,13 @@
 package archive_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -352,4 +354,41 @@ func TestCommitsKeepTheirTimesThroughOutageAndRestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+// pruningStore runs prune before it reads the first part of a base.
+type pruningStore struct {
+	archive.Store
+	prune func()
+}
+
+func (s pruningStore) Get(ctx context.Context, name string) ([]byte, error) {
+	if strings.Contains(name, "/pages/") {
+		s.prune()
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func TestVerificationIgnoresObjectsThatExpireMeanwhile(t *testing.T) {
+	s := newTestService(t, 1)
+	s.adjustLimits = func(limits *base.Limits) {
+		limits.CheckpointPages, limits.Archive.MinReplayBytes, limits.Archive.MinBaseInterval = 16, 1, 1
+	}
+	s.startNodes()
+	s.waitUntilArchived()
+	getStart := func(manifest string) string { return strings.Split(filepath.Base(manifest), "-")[3] }
+	s.waitUntil("a base has a later start than the first", func() bool {
+		s.insertRow(100 << 10)
+		manifests := s.listFiles("bases")
+		return getStart(manifests[0]) != getStart(manifests[len(manifests)-1])
+	})
+	s.stopNodes()
+	manifests, firstPart := s.listFiles("bases"), s.listFiles("pages")[0]
+	s.store.Store = pruningStore{s.store.Store, sync.OnceFunc(func() {
+		for _, path := range append(manifests[:len(manifests)-1], firstPart) {
+			assert.NoError(t, os.Remove(path))
+		}
+	})}
+	assert.Empty(t, s.buildInventory().Problems)
+	assert.NoFileExists(t, firstPart)
 }
