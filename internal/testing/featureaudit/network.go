@@ -10,7 +10,7 @@ import (
 // Each node has its own network namespace, and the driver's namespace routes between them. So a partition drops packets silently,
 // and clients, operators and the provider still reach the node.
 const (
-	driverIP     = "10.77.0.1"
+	driverIP     = "10.91.0.1"
 	peerPort     = "7000"
 	adminPort    = "7100"
 	clientPort   = "8000"
@@ -32,10 +32,10 @@ func setUpNetwork() {
 func addNamespace(name string, index int) (ip string) {
 	runShell(fmt.Sprintf(`ip netns add %[1]s
 		ip link add name %[1]s type veth peer name eth0 netns %[1]s
-		ip address add 10.77.%[2]d.1/24 dev %[1]s; ip link set %[1]s up
-		ip -n %[1]s address add 10.77.%[2]d.2/24 dev eth0; ip -n %[1]s link set eth0 up; ip -n %[1]s link set lo up
-		ip -n %[1]s route add default via 10.77.%[2]d.1`, name, index))
-	return fmt.Sprintf("10.77.%d.2", index)
+		ip address add 10.91.%[2]d.1/24 dev %[1]s; ip link set %[1]s up
+		ip -n %[1]s address add 10.91.%[2]d.2/24 dev eth0; ip -n %[1]s link set eth0 up; ip -n %[1]s link set lo up
+		ip -n %[1]s route add default via 10.91.%[2]d.1`, name, index))
+	return fmt.Sprintf("10.91.%d.2", index)
 }
 
 // dropPackets drops the packets from n to peers until heal is called. With isSymmetric, it also drops those in the other direction.

@@ -9,7 +9,7 @@ import (
 
 const (
 	bridgeName   = "bridge0"
-	subnetFormat = "10.77.0.%d"
+	subnetFormat = "10.91.0.%d"
 )
 
 // network is a bridge between the hosts that drops packets by rules. It never affects the driver's own packets.
