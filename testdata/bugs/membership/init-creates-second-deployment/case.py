@@ -1,9 +1,9 @@
 """`init` runs on three empty nodes while the original nodes and the peer that knows them are down. CONTROL=1 keeps that peer running."""
-from harness import IS_CONTROL, log_event, require_condition
+from harness import IS_CONTROL, log_event, require_condition, wait_until
 from harness.directory import require_init
 from harness.services.tls_nodes import (
-    DNS_PAYMENTS, SINGLE_BOOKING, Node, all_nodes, create_nodes, dns_records, init_payments, init_service, kill_nodes, log_cli_output, run_case,
-    set_up_case, start_nodes, wait_for_leader, wait_until_stable, write_directory)
+    DNS_PAYMENTS, SINGLE_BOOKING, Node, all_nodes, create_nodes, dns_records, find_leader, init_payments, init_service, kill_nodes, log_cli_output,
+    run_case, set_up_case, start_nodes, wait_until_stable, write_directory)
 
 set_up_case()
 
@@ -29,7 +29,9 @@ def run_second_init():
     dns_records["payments"] = original_nodes + new_nodes
     start_nodes([node for node in all_nodes if not node.is_running()])
     log_event(f"call of booking-1 after all nodes returned: {booking.send_command('wait_for_call', 40, CallID=booking.get_value('call', Key='call-2'))}")
-    original_keys = require_condition(wait_for_leader(original_nodes).list_keys(), "View succeeds in the original deployment")
+    # The new nodes join the original deployment and can then lead it. The original nodes come first, in case there are two deployments.
+    original_keys = require_condition(wait_until(lambda: (leader := find_leader(original_nodes) or find_leader(new_nodes)) and leader.list_keys(), 40),
+                                      "View succeeds in the original deployment")
     log_event(f"problem of {new_nodes[0].name}: {[replica.get('problem') for replica in new_nodes[0].list_replicas()]}")
     has_run_twice, is_commit_lost = repeated.get("value", first_nonce) != first_nonce, "value" in fresh and "order-2" not in original_keys
     return (not has_run_twice and not is_commit_lost, f"init or the submissions are refused, or order-1 returns {first_nonce} and order-2 survives",
