@@ -31,3 +31,6 @@ With the next features a run took 14 min 19 s and 326 core-minutes. After 10 min
 The next run had further features, 56 more scripts and a cold build cache. It took 13 min 48 s and 381 core-minutes, but two failures skipped most race tests in real time.
 That is 86% of the cores' time, so mainly less work shortens it: the mutations took 104 core-minutes, the scenarios 78, the scripts with their builds 51, and the race tests of
 the simulator and `callkerneltest` 74. A lane now continues after a failed step, and the race tests and mutations no longer repeat `go vet`.
+
+A later cold run took 18 min 23 s and 467 core-minutes, with other work beside its first minutes. The mutations took 124 of them. A mutated `protocol` builds in 103 core-seconds, in 59 without inlining and
+debug information, and in 59 without optimization too. The last made seeds 24% slower, so the testbed of a mutation now has only the first two changes. Its trace hash is the same.
