@@ -37,7 +37,9 @@ func registerHandlers(k *ck.Kernel) {
 		return
 	}
 	Charge.Handle(k, func(_ context.Context, _ *ck.Run, request Request) (ck.CommitFunc[string], error) {
-		time.Sleep(200 * time.Millisecond)
+		if time.Sleep(200 * time.Millisecond); isFlagSet("slow-charge") {
+			time.Sleep(4 * time.Second)
+		}
 		return commitEffect(request, "charge"), nil
 	})
 }

@@ -1,0 +1,1 @@
+../lock-holder-loses-only-slot/case.go
