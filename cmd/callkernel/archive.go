@@ -82,7 +82,10 @@ func (f *archiveFlags) openArchive(ctx context.Context, c *cli) (_ *archive.Read
 		}
 	}
 	if instances == nil {
-		instances, err = reader.ListInstances(ctx)
+		instances, err = reader.ListInstances()
+	}
+	if err != nil && snapshot != nil && len(snapshot.ListServiceNames(options.Service)) > 0 {
+		return reader, snapshot.ListServiceNames(options.Service), nil
 	}
 	return reader, instances, err
 }

@@ -138,6 +138,28 @@ func TestRefusedRestoreChangesNothing(t *testing.T) {
 	assert.Contains(t, d.runCLI(exitUnhealthy, append(selection, "archive", "--verify")...).stdout, "does not match its checksum")
 }
 
+func TestArchiveWithoutMarksGivesNoShorterAnswer(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	d := startArchivedNodes(t, 2, 4, callkernel.ArchiveConfig{Directory: directory})
+	for index := range d.nodes {
+		d.stopAtOnce(index)
+	}
+	// A new archive looks like this until its first mark is stored.
+	early := t.TempDir()
+	paths, err := filepath.Glob(filepath.Join(directory, "payments/*/instances/payments.0"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	moved := filepath.Join(early, strings.TrimPrefix(paths[0], directory))
+	require.NoError(t, os.MkdirAll(filepath.Dir(moved), 0o700))
+	require.NoError(t, os.Rename(paths[0], moved))
+
+	args := []string{"restore", "-s", "payments", "--archive", early, "--to", filepath.Join(t.TempDir(), "copies")}
+	assert.Contains(t, d.runCLI(exitFailure, args...).stderr, "no base copy of instance payments.1")
+	assert.Contains(t, captureCommand(t, args...).stderr, "does not list the instances")
+	d.runCLI(0, append(args, "-i", "payments.0")...)
+}
+
 func TestInterruptedRestoreContinues(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

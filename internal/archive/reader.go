@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -40,6 +41,8 @@ type Reader struct {
 	firstSegmentsSlot *sync.Mutex
 	// marks were read before any other object, so the archive must have what they name. They are sorted by the time of their writing.
 	marks []nodeMarks
+	// markErr says why a mark is unreadable, such as a wrong key, or is nil.
+	markErr error
 }
 
 // OpenReader fails with CodeWrongDatabase if the archive lacks the service, or has it only with another id.
@@ -84,15 +87,17 @@ func (r *Reader) Refresh(ctx context.Context) (*Reader, error) {
 	}
 	refreshed := *r
 	refreshed.marks = make([]nodeMarks, len(names))
+	markErrs := make([]error, len(names))
 	if err := RunForEach(ctx, r.client.scheduler, len(names), requestCount, func(ctx context.Context, index int) error {
 		err := r.client.getContent(ctx, names[index], &refreshed.marks[index])
 		if IsUnreadable(err) { // No state depends on a mark, and any other object reports a wrong key.
-			refreshed.marks[index], err = nodeMarks{}, nil
+			refreshed.marks[index], markErrs[index], err = nodeMarks{}, err, nil
 		}
 		return err
 	}); err != nil {
 		return nil, err
 	}
+	refreshed.markErr = cmp.Or(markErrs...)
 	slices.SortStableFunc(refreshed.marks, func(a, b nodeMarks) int { return cmp.Compare(a.writtenAt, b.writtenAt) })
 	return &refreshed, nil
 }
@@ -103,16 +108,14 @@ func (r *Reader) GetService() string { return r.options.Service }
 // GetServiceID returns the id of the archived service.
 func (r *Reader) GetServiceID() string { return r.options.ServiceID }
 
-// ListInstances returns the instances that the service had last, whether or not the archive has them.
-func (r *Reader) ListInstances(ctx context.Context) ([]string, error) {
+// ListInstances returns the instances that the service had last, whether or not the archive has them. Without a readable mark, as in
+// the first seconds of an archive, it fails: the instances that have objects may not be all.
+func (r *Reader) ListInstances() ([]string, error) {
 	if count := len(r.marks); count > 0 && len(r.marks[count-1].instances) > 0 {
 		return r.marks[count-1].instances, nil
 	}
-	instances, err := r.client.listDirectories(ctx, r.servicePrefix+instancesDirectory)
-	if err == nil && len(instances) == 0 {
-		err = base.Errorf(base.CodeCorrupt, "the archive is incomplete: it has no instance of service %s", r.options.Service)
-	}
-	return instances, err
+	cause := cmp.Or(r.markErr, error(base.Errorf(base.CodeCorrupt, "no node has stored a mark")))
+	return nil, fmt.Errorf("the archive does not list the instances of service %s, so pass --directory or --instance: %w", r.options.Service, cause)
 }
 
 // findMark returns the last mark of instance in the order of histories, indexes and times, among those that match. It may be zero.

@@ -29,7 +29,7 @@ func (r *run) restoreFiles(ctx context.Context, at time.Time, directory string) 
 		return err
 	}
 	restore := servicewide.FileRestore{Reader: reader, At: at, Progress: &servicewide.Progress{}}
-	if restore.Instances, err = reader.ListInstances(ctx); err == nil {
+	if restore.Instances, err = reader.ListInstances(); err == nil {
 		_, err = restore.Plan(ctx)
 	}
 	if err == nil {
