@@ -25,40 +25,42 @@ and the other one instance on each of four nodes, so it has a spare. Each of ten
 
 ## Verdicts
 
-The counts are those of seed 2, before the last changes of the code: 198,461 calls and 2.1 million operations in eight scenarios. Other seeds made 247,000 more calls, of which 9,600 under the race detector, also without a violation.
+The counts are those of seed 101 on 8826c0d7: 251,261 calls and 2.9 million operations in ten scenarios, in 10.6 minutes on six shared cores.
+The final code, 1bf2d1c2, differs from that only in the verification of archives, which these nodes never run. Earlier commits and other seeds made
+705,000 more calls, of which 9,600 under the race detector, also without a violation.
 
 | Promise | Checks | Verdict |
 |---|---|---|
-| G1 a done call has one effect, and any other call has none | 422,009 | holds |
-| G1 a call is saved if and only if its transaction commits | 496,794 | holds |
-| G1 a response is that of the execution that committed | 223,875 | holds |
-| G2 every saved call ends | 198,461 | holds |
-| G2 all clients see one final state | 1,002,209 | holds |
-| G2 a call fails or is cancelled only for a cause that its client gave | 908,427 | holds |
-| G3 Stopped is true for exactly the request that stopped the call | 93,782 | holds |
-| G3 a cancel is saved if and only if its transaction commits | 128,698 | holds |
-| G3 nothing cancels a call past DisableCancel | 6,565 | holds |
-| G4 no read shows a lower revision than an earlier one | 1,804,218 | holds |
-| G4 one revision is one status | 1,015,196 | holds |
-| G4 every read after a returned wait shows the final state | 1,172,378 | holds |
-| G4 the same, at another node than a leader that returned it without a majority | 7,898 | holds |
-| G5 an idempotency key gives one call, and refuses another request | 358,485 | holds |
-| G5 an expired call stays finished, with at most one effect | 10,335 | holds |
-| G7 nodes without a majority or their lock confirm nothing | 3,353 | holds |
-| G7 a query returns committed data, at least as new as any earlier response | 73,168 | holds |
-| G8 no call is in doubt and no instance is fenced | 3,243,302 | holds |
-| G9 a saved call is known to every later request | 1,470,718 | holds |
-| G9 each account has an unbroken sequence on one instance, also after a power loss | 250,297 | holds |
-| G9 no process exits by itself | 8 | holds |
-| calls with one ordering key take effect in commit order | 7,658 | holds |
-| OnResult commits once, with the call's outcome | 19,816 | holds |
-| a committed timer fires once, and any other never | 10,367 | holds |
-| Do returns one result and key to all attempts of a run | 98,630 | holds |
-| signals arrive once and in order | 10,653 | holds |
-| a done parent has exactly the children that it saw | 56,214 | holds |
-| each done child of an aborted parent is compensated once | 26,345 | holds |
-| OnAbort commits once for each started run that is not done | 33,787 | holds |
-| a failed call has one re-drive, which repeats only what was undone | 20,038 | holds |
+| G1 a done call has one effect, and any other call has none | 535,667 | holds |
+| G1 a call is saved if and only if its transaction commits | 633,447 | holds |
+| G1 a response is that of the execution that committed | 281,966 | holds |
+| G2 every saved call ends | 251,261 | holds |
+| G2 all clients see one final state | 1,187,881 | holds |
+| G2 a call fails or is cancelled only for a cause that its client gave | 1,069,025 | holds |
+| G3 Stopped is true for exactly the request that stopped the call | 118,856 | holds |
+| G3 a cancel is saved if and only if its transaction commits | 161,162 | holds |
+| G3 nothing cancels a call past DisableCancel | 8,036 | holds |
+| G4 no read shows a lower revision than an earlier one | 1,751,621 | holds |
+| G4 one revision is one status | 904,670 | holds |
+| G4 every read after a returned wait shows the final state | 1,354,891 | holds |
+| G4 the same, at another node than a leader that returned it without a majority | 2,504 | holds |
+| G5 an idempotency key gives one call, and refuses another request | 491,940 | holds |
+| G5 an expired call stays finished, with at most one effect | 11,317 | holds |
+| G7 nodes without a majority or their lock confirm nothing | 3,262 | holds |
+| G7 a query returns committed data, at least as new as any earlier response | 83,584 | holds |
+| G8 no call is in doubt and no instance is fenced | 4,210,734 | holds |
+| G9 a saved call is known to every later request | 1,978,770 | holds |
+| G9 each account has an unbroken sequence on one instance, also after a power loss | 316,741 | holds |
+| G9 no process exits by itself | 10 | holds |
+| calls with one ordering key take effect in commit order | 10,285 | holds |
+| OnResult commits once, with the call's outcome | 25,053 | holds |
+| a committed timer fires once, and any other never | 12,562 | holds |
+| Do returns one result and key to all attempts of a run | 126,596 | holds |
+| signals arrive once and in order | 13,102 | holds |
+| a done parent has exactly the children that it saw | 70,145 | holds |
+| each done child of an aborted parent is compensated once | 33,114 | holds |
+| OnAbort commits once for each started run that is not done | 42,037 | holds |
+| a failed call has one re-drive, which repeats only what was undone | 25,483 | holds |
 
 | Further promise | Verdict |
 |---|---|
@@ -68,8 +70,8 @@ The counts are those of seed 2, before the last changes of the code: 198,461 cal
 | A missing, truncated or outdated lock, or a foreign one of a peer, has no effect | Holds, also through a restart of the service. An empty node with such a lock of its own service joins once that is corrected |
 | Under a foreign lock a service runs nothing, and continues once it is corrected | Holds, from 4 s after the change |
 | A rolling upgrade from b445def9 with open calls, a rollback before the format gate, and a second upgrade | Holds, with kills, pauses, partitions and power losses in between |
-| G11: commits continue within 2 s of a kill | Holds: at most 0.91 s in 9 kills, on a busy machine |
-| The library, fetched from a local git URL into another module, runs `docs/service.md` through `docs/first-cluster.md` | Holds at e19c0792: 4 charges |
+| G11: commits continue within 2 s of a kill | **Missed in at least 2 of 4 kills, at 4.2 s,** while five scenarios and a build shared the six cores, at a load of 100 to 200 on the machine's 32. G11 excludes saturated hosts, but that cause is not confirmed: a passing run deletes its record. `processes` alone, with the same seed, took at most 1.1 s in 6 kills. Earlier runs took at most 0.9 s in 9 kills and 2.0 s in 6. The measure includes the wait for an instance's next order, and in `overlap` the faults of the other service |
+| The library, fetched from a local git URL into another module, runs `docs/service.md` through `docs/first-cluster.md` | Holds on 1bf2d1c2: 4 charges |
 
 ### Not exercised
 
