@@ -14,7 +14,7 @@ import (
 const (
 	// evacuationTimeout bounds the time for which Shutdown waits without one more of its replicas becoming dispensable.
 	evacuationTimeout = 5 * time.Minute
-	// removalTimeout bounds its wait for the leaders' DNS answers to omit the node, as its own does.
+	// removalTimeout bounds its wait for the leaders' DNS answers to omit the node, as its own does, and for those of other nodes to list them again.
 	removalTimeout = 20 * time.Second
 )
 
@@ -94,7 +94,11 @@ func (n *Node) assessReplicas() map[string]replicaNeed {
 		if n.members.isConnected(m.report.Node) {
 			entry, _ := n.record.FindNode(m.report.Node)
 			hasReturned := entry.State != membership.Active && !m.report.IsLeaving && n.getTime()-m.firstReceivedAt < absenceTimeout
-			d.running[m.report.Node], d.hasJoiningNode = m, d.hasJoiningNode || entry.State == membership.Joining || entry.State == "" || hasReturned
+			// A node that only its own DNS answer omits becomes active again with its next complete answer.
+			mayReturn := entry.State == membership.Leaving && n.getService().DNS != "" && !n.isDepartureConfirmed(entry) &&
+				n.getTime()-n.departureTime < removalTimeout
+			d.running[m.report.Node] = m
+			d.hasJoiningNode = d.hasJoiningNode || entry.State == membership.Joining || entry.State == "" || hasReturned || mayReturn
 		}
 	}
 	d.hasJoiningNode = d.hasJoiningNode || slices.ContainsFunc(n.members.conns, func(conn *reportConn) bool {

@@ -24,6 +24,13 @@ func TestOperatorSeedsPassAndRepeat(t *testing.T) {
 	}
 }
 
+// In these seeds, a node shuts down while the DNS answer of the only spare node omits that node.
+func TestShutdownWaitsForSpareWithPartialDNSAnswer(t *testing.T) {
+	for _, seed := range []uint64{12001367, 12004714} {
+		require.Empty(t, operatorScenario.RunSeed(seed, nil).Failure)
+	}
+}
+
 // Each procedure runs on the smallest service to which it applies, with snapshots that take seconds.
 func TestEachProcedureKeepsCommitsAndAvailability(t *testing.T) {
 	forms := map[string]string{"listed": "", "dns": "trucks:7000"}
