@@ -76,9 +76,31 @@ A follower now replaces a leader [whose host acknowledges nothing](unreachable-h
 but have a tenth of the takeovers, no stolen time and no tunnel, and do not reproduce the tail of the partition. Do 100 hosts now meet the two targets, and does a host that is only starved cause failovers under the new rule?
 The smallest clusters that answer this are the targets' own: one run of 130 s on 100 two-core hosts, and on 100 one-core hosts one run with faults, one without, and the floor.
 
+## Fifth result
+
+No, both targets are missed, and these runs are worse than the earlier ones. They ran 8826c0d7 and 1bf2d1c2, which differ only in `archive --verify`. No host was replaced. All had 0 violations and 0 unfinished calls.
+
+**The lost zone.** The new rule works: 193 of 201 elections ended 1.2 to 2.2 s after the partition began, which took 1.1 s to reach all hosts. No leader changed in the 70 s of load before it.
+But the slowest instance of a host served its waiting calls after 3.8 to 8.7 s, with a median of 6.0, counted from 0.2 s after that beginning. The remaining hosts were 97% busy, so the time has moved from the detection to the opening and
+the catch-up, as the [local model](unreachable-hosts.md) predicted for saturated cores. The p99 of all calls was 2.4 s, with 209 moves for 199 failovers. These hosts were slower: 23 took over 3 s in the test of their speed.
+
+| One-core hosts | The floor | No faults | Faults |
+|---|---|---|---|
+| p50; p99 of all calls, ms | 79; 266 | 279; 1,917 | 393; 20,185 |
+| CPU µs; syncs; packets per call | 592; 2.95 | 1,907; 0.70; 7.4 | 1,418; 0.45; 5.4 |
+| Idle; stolen, at the full rate | | 12%; 12% | 8%; 15% |
+| Moves; failovers | | 37 | 239; 62 |
+
+Without faults, the p99 is 7.2 times the floor's. The third result's 1.43 was one run against a floor of 647 ms, so it did not show that the target holds. With faults, 18 hosts had at most 3% idle time.
+The backlog of `customs` took 64 s to drain. The slowest failover took 85 s until its last waiting call: `payments-22` had a leader within a second of the partition, and returned 18 s later to a node
+that had been too slow for it before. The cause of that wait was not traced further.
+
+The old code did not run on these hosts, so these runs cannot separate the hosts from the changes. The p99 without faults has now been 0.5, 0.6, 0.9 and 1.9 s with similar code.
+A host that is 90% busy needs cheaper calls, and neither change made them cheaper.
+
 ## Why 1,000 hosts were not used
 
-That run is meant to follow once 100 hosts meet their targets, and they miss two: the p99 with faults, and the lost zone. It would take about 600 core-hours.
+That run is meant to follow once 100 hosts meet their targets, and they miss them. It would take about 600 core-hours.
 Before it, replace hosts with missing links, since `init` needs a direct link to every node, and start the nodes 150 s before the load.
 
 ## Method of the runs on 100 hosts
