@@ -130,3 +130,36 @@ Unlike `b445def9`, a result now returns before the caller's final commit. Until 
 58; 61; 59 ms in `capacity`, 74; 76; 67 ms in `dense` and 56 ms in each run of `sparse`.
 
 The peak RSS of `dense` was 200; 210; 253 MiB, against 255; 293; 259 at `b445def9`. [Raw I/O](raw-io.md) and [`dense`](dense-cpu.md) have further profiles.
+
+## Two series at 1bf2d1c2
+
+The first series ran 1bf2d1c2 without c3c14e54 and 8826c0d7, whose freeze probe adds two system calls per replicated commit. Benchmarks ran one at a time, alternating with b445def9, on a machine of the same kind.
+Its virtual CPUs waited for the host's for 215; 0.8; 78 s in the runs of b445def9, and 2.6; 0.7; 24 s in the others, so only the second pair is undisturbed. No run had a violation or an unfinished call.
+
+| `capacity --skip-floor`, 4 cores | First series | With `--archive` | b445def9 |
+|---|---|---|---|
+| Calls/s per core | 1,839; 2,248; 1,162 | 1,924; 2,648; 931 | 342; 1,243; 1,214 |
+| At 336 calls/s per core: p99, ms | 24; 16; 30 | 20; 20; 41 | 51; 33; 43 |
+| CPU µs per call | 2,089; 1,843; 2,204 | 2,113; 2,064; 2,201 | 1,898; 1,908; 1,763 |
+| At 1,008: p99, ms | 37; 29; 44 | 40; 40; 63 | 73; 46; 52 |
+| CPU µs per call | 871; 843; 882 | 864; 892; 903 | 854; 881; 897 |
+| At 3,024: p99, ms | 81; 44; 110 | 95; 70; 219 | 270; 88; 94 |
+| CPU µs per call | 320; 304; 319 | 307; 313; 312 | 323; 301; 303 |
+| Peak RSS, MiB | 93; 104; 103 | 100; 108; 97 | 99; 123; 110 |
+
+The search neither shows nor refutes an archive cost of 10%. The CPU time per call changed by −4 to +12%, and the p99 was higher in eight of nine comparisons.
+
+The second series ran 1bf2d1c2 itself on another such machine, with waits of at most 2.2 s, and omitted `capacity`.
+
+| | First series | b445def9 | Second series | b445def9 |
+|---|---|---|---|---|
+| `dense`: thousand calls/s | 81; 78; 64 | 42; 68; 42 | 70; 79; 74 | |
+| Times gRPC's rate with `GOGC=100` | 1.09; 1.04; 1.04 | | 0.82; 0.88; 0.92 | |
+| p99, ms | 53; 56; 62 | 90; 52; 95 | 64; 55; 54 | |
+| Peak RSS, MiB | 210; 184; 187 | 249; 264; 231 | 195; 203; 184 | |
+| `sparse`: CPU µs per call | 2,364; 2,409; 2,666 | 3,481; 3,481; 3,560 | 2,585; 2,655; 2,418 | 3,546; 3,475; 3,355 |
+| Peak RSS, MiB | 69; 67; 67 | 75; 73; 75 | 65; 68; 65 | 73; 69; 67 |
+| `latency`: p50, ms | 1.38; 1.39; 1.47 | 2.56; 2.11; 3.01 | 1.33; 1.39; 1.34 | 2.18; 2.24; 2.11 |
+| Peak RSS, MiB | 54; 56; 55 | 56; 57; 56 | 56; 54; 56 | 56; 58; 58 |
+
+Most of the lower ratio to gRPC is gRPC's own rate: 74; 75; 61 thousand calls/s on the first machine, and 85; 89; 80 on the second. The two commits never alternated, so the probe's cost is unknown.
