@@ -53,6 +53,9 @@ func (c *checker) checkStates(sources []snapshotSource, check func(s snapshot, h
 		counts[s.Source]++
 		for _, name := range c.Instances {
 			state, isPresent := s.States[name]
+			if !isPresent && s.Source == sourceSingleRestore {
+				continue
+			}
 			h := histories[name]
 			isCommitted := isPresent && state.RowCount < len(h.states) && state == h.states[state.RowCount]
 			c.assertTrue(isCommitted, "%s of %s: %s (present: %t) has %+v, which is no committed state", s.Source, formatTime(s.Time), name, isPresent, state)
@@ -84,7 +87,7 @@ func (c *checker) checkGaps() {
 
 func checkRestoreTimes(c *checker) {
 	c.checkGaps()
-	c.checkStates([]snapshotSource{sourceRestore, sourceEarlierRestore}, func(s snapshot, h *history, rowCount int) {
+	c.checkStates([]snapshotSource{sourceRestore, sourceSingleRestore, sourceEarlierRestore}, func(s snapshot, h *history, rowCount int) {
 		if rowCount > 0 && h.effects[rowCount-1].getTime().After(s.Time) {
 			c.assertTrue(false, "%s of %s has the later %+v", s.Source, formatTime(s.Time), h.effects[rowCount-1])
 		}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -146,6 +147,37 @@ func runNewReplicaScenario(d *driver) {
 	for _, p := range []period{before, outage, after} {
 		d.restoreRandomTimes(p, 3)
 	}
+	d.waitForOpenCalls()
+	d.recordEffects()
+}
+
+// runFrozenWriterScenario wakes a former leader, which alone can write the archive and does not hear of its successor. A time of
+// its freeze must be refused or complete.
+func runFrozenWriterScenario(d *driver) {
+	breakLinks := createDirectoryArchive(d)[0]
+	d.startServices()
+	nodes := d.listNodes(calleeService)
+	runPhase(5*time.Second, d.newDepositLoop(100)) // The instances spread over the nodes.
+	d.requireRestore(time.Now(), time.Now().Add(progressTimeout))
+	undo, heal := breakLinks(nodes[1:]), func() {}
+	freeze := runPhase(4*time.Second, d.newDepositLoop(100), func(ctx context.Context) {
+		d.recordFault(faultFreeze, nodes[0].Name, func() {
+			requireNoError(nodes[0].process.Signal(syscall.SIGSTOP))
+			heal = dropPackets(nodes[0], d.nodes, true)
+			<-ctx.Done()
+			requireNoError(nodes[0].process.Signal(syscall.SIGCONT))
+		})
+	})
+	time.Sleep(2500 * time.Millisecond) // The former leader stores its marks.
+	var restores []func()
+	for _, name := range d.record.Instances {
+		restores = append(restores, func() { d.recordSingleRestore(name, freeze.End.Add(-200*time.Millisecond)) })
+	}
+	runConcurrently(restores...)
+	heal()
+	undo()
+	d.requireRestore(time.Now(), time.Now().Add(progressTimeout))
+	d.restoreRandomTimes(freeze, 3)
 	d.waitForOpenCalls()
 	d.recordEffects()
 }

@@ -29,6 +29,7 @@ var scenarios = []scenario{
 	newScenario("pruned-s3", layout{3, 4, 3}, newArchiveScenario(createBucketArchive, 30*time.Second), archivePromises...),
 	newScenario("archive-gap", layout{3, 4, 3}, runGapScenario, promiseRestoreTime, promiseArchiveErrors),
 	newScenario("new-replicas", layout{3, 4, 3}, runNewReplicaScenario, promiseRestoreTime),
+	newScenario("frozen-writer", layout{3, 6, 3}, runFrozenWriterScenario, promiseRestoreTime),
 	newScenario("rate-faults", layout{3, 16, 3}, runRateFaultScenario, promiseRateLimit),
 	newScenario("repair", layout{3, 6, 3}, runRepairScenario, promiseRepair, promiseCompleteReads),
 	newScenario("every-instance", layout{4, 16, 3}, runEveryInstanceScenario, promiseBroadcast, promiseCompleteReads, promiseSchedules),

@@ -20,6 +20,7 @@ type snapshotSource string
 const (
 	sourceRestore        snapshotSource = "restore"
 	sourceEarlierRestore snapshotSource = "restore --allow-earlier"
+	sourceSingleRestore  snapshotSource = "restore --instance"
 	sourceMerge          snapshotSource = "restore --merge"
 	sourceBackup         snapshotSource = "backup"
 	sourceSQL            snapshotSource = "sql"
@@ -146,6 +147,14 @@ func (d *driver) requireRestore(at, deadline time.Time) {
 	var gap period
 	requireNoError(errors.Join(gap.Start.UnmarshalText([]byte(bounds[1])), gap.End.UnmarshalText([]byte(bounds[2]))))
 	appendRecord(d, &d.record.Gaps, gap)
+}
+
+// recordSingleRestore records a restore of one instance, unless that is refused.
+func (d *driver) recordSingleRestore(name string, at time.Time) {
+	directory := d.newPath("restore")
+	if d.runCommand("restore", "-i", name, "--at", formatTimeFlag(at), "--to", directory).ExitCode == 0 {
+		d.recordFiles(sourceSingleRestore, at, directory)
+	}
 }
 
 // restoreRandomTimes restores count times of p.
