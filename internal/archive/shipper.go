@@ -19,6 +19,8 @@ const (
 	segmentOverheadBytes = 16 << 10
 	// toleratedLag is the delay beyond Limits.Interval from which the archive counts as behind.
 	toleratedLag = time.Minute
+	// maxPassDelay is the delay of a pass from which the process may have been frozen while another node took the instance over.
+	maxPassDelay = 200 * time.Millisecond
 	// maxChainsPerPass bounds the chains that one pass begins: one after a gap, and one in another history.
 	maxChainsPerPass = 3
 )
@@ -62,6 +64,8 @@ type Shipper struct {
 	hasLostEntries bool
 	// maintenanceAt is the monotonic time of the next runMaintenance.
 	maintenanceAt time.Duration
+	// passAt is the monotonic time at which the next pass is due, or 0.
+	passAt time.Duration
 
 	// Archiver.mutex guards the remaining fields.
 	state *instanceState
@@ -183,7 +187,8 @@ func (s *Shipper) shipUntilStopped() {
 		}
 		s.reportResult(writingLog, err)
 		s.superviseMaintenance()
-		_ = base.WaitWithTimeout(s.running, a.options.Scheduler, s.signal, ticks.getNext(startedAt)-a.getTime()) // The loop checks it.
+		s.passAt = ticks.getNext(startedAt)
+		_ = base.WaitWithTimeout(s.running, a.options.Scheduler, s.signal, s.passAt-a.getTime()) // The loop checks it.
 	}
 }
 
@@ -211,12 +216,18 @@ func (s *Shipper) runPass() error {
 			return err
 		default:
 			err = s.superviseBase()
-			s.updateMark(now.Wall, committed.IsCurrent)
+			s.updateMark(now.Wall, committed.IsCurrent && s.confirmIfLate(now.Monotonic))
 			return err
 		}
 		s.dropChain()
 	}
 	return err
+}
+
+// confirmIfLate asks a majority whether this node still leads, unless the pass has started in time. LogRange.IsCurrent counts
+// the ticks since the latest responses, so it is still true after a freeze.
+func (s *Shipper) confirmIfLate(startedAt time.Duration) bool {
+	return s.passAt == 0 || startedAt-s.passAt < maxPassDelay || s.source.Cursor.Confirm(s.running) == nil
 }
 
 // noteOldestCommit records the first commit that follows archivedIndex, so that the lag keeps growing after the log has been trimmed.
