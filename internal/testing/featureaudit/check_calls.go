@@ -26,7 +26,7 @@ func checkEffects(c *checker) {
 		}
 		isValid := len(effects) == countIf(last.State == stateDone)
 		if isValid && last.State == stateDone {
-			isValid = effects[0].Instance == last.Receipt.Instance && effects[0].Sequence == last.Receipt.Sequence
+			isValid = last.Receipt == receipt{effects[0].Instance, effects[0].Sequence, effects[0].Value}
 		}
 		c.assertTrue(isValid, "%s %s has the outcome %+v and the effects %+v", call.Method, call.Request.Key, last, effects)
 		hasCause := call.IsCancelRequested || call.Termination != "" || !call.Request.FailsUntil.IsZero() || last.State == stateRolledBack

@@ -26,13 +26,20 @@ func runNewHistoryScenario(d *driver) {
 		undo := refuseRequests(nodes[:1+d.drawIndex(len(nodes))])
 		time.Sleep(d.drawDuration(0, 2*time.Second))
 		restoreAfterLoss(start, undo)
-	}, d.forceRemainingReplicas)
+	}, func() { d.forceRemainingReplicas(d.nodes) })
 }
 
-// forceRemainingReplicas loses two of three disks, after a time in which the third node was cut off. The archive is thus ahead of it.
-func (d *driver) forceRemainingReplicas() {
+// runForcedTailScenario forces replicas that callers still reached while they had no majority. Their logs end with runs that were never
+// committed, of calls that the lost majority has run too. It fails because of a known issue: the report omits those calls.
+func runForcedTailScenario(d *driver) {
+	createDirectoryArchive(d)
+	d.runLosses(func() { d.forceRemainingReplicas(d.listNodes(calleeService)) })
+}
+
+// forceRemainingReplicas loses two of three disks, after a time in which the third node was cut off from peers. The archive is thus ahead of it.
+func (d *driver) forceRemainingReplicas(peers []*node) {
 	nodes, start := d.listNodes(calleeService), time.Now()
-	heal := dropPackets(nodes[0], d.nodes, true)
+	heal := dropPackets(nodes[0], peers, true)
 	time.Sleep(4 * time.Second)
 	stopNodes(syscall.SIGKILL, nodes[1:]...)
 	lostAt := time.Now()
