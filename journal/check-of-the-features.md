@@ -34,25 +34,28 @@ The checker is tested in two ways. Each run corrupts its own record, in one to f
 
 ## Verdicts
 
-These are from `1104c208` with seed 21, in 12 minutes on five shared cores of an AMD EPYC virtual machine.
+The last complete run was on `cdd5c9cb` with the fix of finding 4, in 12 minutes on five shared cores of an AMD EPYC virtual machine: 90,504 calls, 505 faults, 535 restores and 56 backups.
+It led to finding 5. The ten scenarios with restores were repeated on its fix, `89392a9f`, and led to findings 6 and 7. On the fix of finding 6, `9c749966`, only `frozen-writer`, `forced-tail`,
+the four with random faults of the archive, `workflows`, `postgresql` and `pause` ran. Each of these rounds had a new seed.
 
 | Promise | Verdict |
 |---|---|
-| A done call has one effect, and any other none; a result hook commits once | Holds |
-| A restore has a committed state, with each commit that was confirmed before its time and none that began later, across changes of the writer, pruning, the rise of the formats and new histories | Holds since finding 1 |
+| A done call has one effect, and any other none; a result hook commits once | Holds while a majority of the disks remains |
+| A restore has a committed state of each instance, with each commit that was confirmed before its time and none that began later, across changes of the writer, pruning, the rise of the formats and new histories | Holds since findings 1, 5 and 6 |
 | An outage of the archive below 128 MiB leaves no gap | **Violated**, finding 3 |
-| A longer outage delays no call for good, and its gap is reported and refused; a damaged, incomplete or foreign archive, a wrong key and a time outside it are refused without a file | Holds |
+| Calls continue through a longer outage, and its gap is reported and refused; a damaged, incomplete or foreign archive, a wrong key and a time outside it are refused without a file; an intact one verifies | Holds since finding 4 |
 | A backup, a merged export, `sql` and a paged query have each instance and each confirmed commit | Holds |
 | A repair returns the deleted rows, once per instance, also if it is interrupted and repeated | Holds |
-| The restore of a lost service exits with 0, misses at most 5 s, and reports exactly the lost calls and each in doubt, with method, routing key and labels | Holds |
+| The restore of a lost service exits with 0, misses at most 5 s, and reports exactly the lost calls and each in doubt, with method, routing key and labels | Holds. The oldest lost effect was confirmed 1.1 s before the restored time |
+| So does the recovery after `force` | **Violated**, finding 7 |
 | A call to every instance has one effect on each; each tick fires once per service or instance | Holds |
-| A paused method starts no attempt, through faults, rolling restarts, a restore and `retire`; cancels and deadlines apply | Holds since finding 2 |
-| No sliding period has more requests than the limit | Holds |
-| One hot instance of 16 gets 90 of 100 per second | Holds without faults. **Missed under kills**, with 63 |
-| Behind 100,000 calls, an urgent call and another tenant's start within 1 s | Holds, also under kills |
+| A paused method starts no attempt, through faults, rolling restarts and `retire`, and a restore keeps the pause; cancels and deadlines apply | Holds since finding 2 |
+| No sliding period has more requests than the limit | Holds: 100 of 100, 40 of 40 and 32 of 32 per second, and 20 of 20 per 10 s |
+| One hot instance of 16 gets 90 of 100 per second | Holds without faults, with at least 92. **Missed under kills:** at least 61, and 87 on average |
+| Behind 100,000 calls, an urgent call and another tenant's start within 1 s | Holds: 51 ms without faults and 413 ms under kills; 450 and 706 ms if the backlog is on all instances. Under all faults, behind 20,000 calls, up to 8.2 s |
 | Terminations, child batches, re-drives and webhooks | Hold |
 | PostgreSQL: one effect per call, pruning, and no second sending after lost commits | Holds |
-| A purge erases each copy, also in the archive, and keeps the key | Holds |
+| A purge erases each copy, and keeps the key | Holds: after 2 minutes on the nodes, and after 1.5 in an archive with a retention of 20 s |
 
 Not exercised: power loss, slow disks and clock steps; a directory archive that is slow; the rotation of its key, `ReadOnly`, and the refusal of a restore while other nodes write;
 the bound on memory during a gap; an archive beside b445def9; both services lost at once; `drain` under a pause; the status page; signals; the OpenAPI client; a standby of PostgreSQL,
@@ -65,9 +68,19 @@ and the recovery of a service that handles calls there; the erasure from a bucke
 | 1 | **A wrong answer.** After an outage of the archive and a restart or partition, `restore --at` exited with 0 and lacked confirmed commits, without a bound on their age | Fixed: [the log has the times](archive.md#times-in-memory). The checker then lost its allowance of 1 s before a failover |
 | 2 | During a pause, the successor from `retire` ran 51 to 61 of about 100 waiting calls before it got the pause, in three of three runs | Fixed: it is created with the pauses |
 | 3 | A node that gets its replica as a snapshot during an outage of the archive lacks the log before that. If it takes the instance over, the archive has a gap, however few commits wait | **Open.** The gap is reported, a restore within it is refused, and a base copy follows. `new-replicas` shows it |
+| 4 | `archive --verify` called objects missing that the retention deleted while it ran | Fixed: it omits the data before every remaining base copy |
+| 5 | **A shorter answer.** Before the first mark of an archive, a restore wrote only the instances that had an object, and exited with 0 | Fixed: the directory names the instances, and without one the command fails |
+| 6 | **A wrong answer.** A former leader that woke from a freeze marked its instances as idle until then. While its successor could not write the archive, a restore of that time lacked 3 s of commits | Fixed: a late pass first confirms the leadership. `frozen-writer` fails without that. A cut-off leader, or one with a short freeze, still counts as current for its timeout of responses; no run has shown that |
+| 7 | **A wrong answer.** `force` commits the end of a replica's log. If that has a run of a call which the lost majority has run too, the effect is of one run and the response of the other. The report omits the call | **Open.** `forced-tail`, which runs only if it is named, has three or four such calls in each of three runs. `new-histories` meets one now and then, and fails |
 
 Finding 3 first failed `pruned-s3`, with a gap of 5.7 s. The checker now prints a gap as a known issue if it overlaps a fault of the archive and the loss of a disk, and fails on any other.
 Holding back moves to such a node would not cover a crash of the leader, so the fix is to send the retained log with a snapshot.
 
-Six alarms were errors of the program: it misread a column of `status`, restored before the bucket had a first base copy, expected exit code 1 instead of 2 for a pause under the old formats,
-did not repeat a `retire` that had asked for that, and two of its corruptions changed nothing that the checker had to see.
+A fix of finding 7 would report a done call as both a lost and an extra effect if the caller's run id is not that of the local run. The ids differed in all 11 cases. A first attempt looked
+the run up with `LoadRun`, which takes an absent run for damage, and so stopped each recovery. Only `forced-tail` showed that: the tests of recovery and 120 seeds of `lost-disks` and `lost-machines` passed.
+
+One run of `workflows` ended because a frozen node was gone at its SIGCONT, without any output and without a kill for lack of memory. The cause is unknown; other programs shared the machine.
+That seed and two others then passed.
+
+Seven alarms were errors of the program: it misread a column of `status`, restored before the bucket had a first base copy, expected exit code 1 instead of 2 for a pause under the old formats,
+did not repeat a `retire` that had asked for that, expected a re-drive that is refused as documented, and two of its corruptions changed nothing that the checker had to see.

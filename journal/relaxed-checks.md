@@ -893,3 +893,11 @@ Since b445def9, only G7 has become narrower, for the outcome that `Wait` returns
 | A frozen or stalled file system | It is a race, not two histories. It is also a known issue |
 | A lock across a wait with `WithConcurrencyLimit(1)` | A default that protects a long wait. It is also a known issue |
 | A wait on another goroutine with an unrelated context | A default that keeps users from it. It costs only liveness |
+
+## Read by the model tester of the features
+
+| Change | Verdict |
+|---|---|
+| `init-creates-second-deployment` reads the rows at a new node if no original one leads (1d4cb123) | **Slightly looser.** With two deployments, and no leader in the original one at that moment, it reads the new one's rows and misses the lost commit. The second run of `order-1` still fails it |
+| A test of a listing that omits a base, and a renamed variable (56232b0e) | As strict. No assertion changed |
+| Restored tests of shards, former owners and ticks (5cafcf05) | Stricter. It removes only a test connection, and no assertion |

@@ -117,7 +117,10 @@ func (i *instance) runBatch(ctx context.Context, run *callkernel.Run, r request)
 	if time.Now().Before(r.FailsUntil) {
 		return nil, callkernel.Permanent(fmt.Errorf("%w: %s", errDeclined, r.Text))
 	}
-	_, err := callkernel.Do(ctx, run, "text", func(context.Context) (string, error) { return r.Text, nil })
+	var err error
+	if r.Text != "" { // A step that stands after compensated children prevents a re-drive.
+		_, err = callkernel.Do(ctx, run, "text", func(context.Context) (string, error) { return r.Text, nil })
+	}
 	return i.newCommit(batchMethod, r, ""), err
 }
 
