@@ -36,7 +36,7 @@ The checker is tested in two ways. Each run corrupts its own record, in one to f
 
 The last complete run was on `cdd5c9cb` with the fix of finding 4, in 12 minutes on five shared cores of an AMD EPYC virtual machine: 90,504 calls, 505 faults, 535 restores and 56 backups.
 It led to finding 5. The ten scenarios with restores were repeated on its fix, `89392a9f`, and led to findings 6 and 7. On the fix of finding 6, `9c749966`, only `frozen-writer`, `forced-tail`,
-the four with random faults of the archive, `workflows`, `postgresql` and `pause` ran. Each of these rounds had a new seed.
+the four with random faults of the archive, `total-loss`, `workflows`, `postgresql` and `pause` ran. Each of these rounds had a new seed.
 
 | Promise | Verdict |
 |---|---|
