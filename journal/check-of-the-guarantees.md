@@ -25,42 +25,41 @@ and the other one instance on each of four nodes, so it has a spare. Each of ten
 
 ## Verdicts
 
-The counts are those of seed 101 on 8826c0d7: 251,261 calls and 2.9 million operations in ten scenarios, in 10.6 minutes on six shared cores.
-The final code, 1bf2d1c2, differs from that only in the verification of archives, which these nodes never run. Earlier commits and other seeds made
-705,000 more calls, of which 9,600 under the race detector, also without a violation.
+The counts are those of seed 202 on the final code, 5303b90d: 247,331 calls and 2.9 million operations in ten scenarios, in 10.8 minutes on six shared
+cores. Other seeds on earlier commits made about a million more calls, of which 9,600 under the race detector, also without a violation.
 
 | Promise | Checks | Verdict |
 |---|---|---|
-| G1 a done call has one effect, and any other call has none | 535,667 | holds |
-| G1 a call is saved if and only if its transaction commits | 633,447 | holds |
-| G1 a response is that of the execution that committed | 281,966 | holds |
-| G2 every saved call ends | 251,261 | holds |
-| G2 all clients see one final state | 1,187,881 | holds |
-| G2 a call fails or is cancelled only for a cause that its client gave | 1,069,025 | holds |
-| G3 Stopped is true for exactly the request that stopped the call | 118,856 | holds |
-| G3 a cancel is saved if and only if its transaction commits | 161,162 | holds |
-| G3 nothing cancels a call past DisableCancel | 8,036 | holds |
-| G4 no read shows a lower revision than an earlier one | 1,751,621 | holds |
-| G4 one revision is one status | 904,670 | holds |
-| G4 every read after a returned wait shows the final state | 1,354,891 | holds |
-| G4 the same, at another node than a leader that returned it without a majority | 2,504 | holds |
-| G5 an idempotency key gives one call, and refuses another request | 491,940 | holds |
-| G5 an expired call stays finished, with at most one effect | 11,317 | holds |
-| G7 nodes without a majority or their lock confirm nothing | 3,262 | holds |
-| G7 a query returns committed data, at least as new as any earlier response | 83,584 | holds |
-| G8 no call is in doubt and no instance is fenced | 4,210,734 | holds |
-| G9 a saved call is known to every later request | 1,978,770 | holds |
-| G9 each account has an unbroken sequence on one instance, also after a power loss | 316,741 | holds |
+| G1 a done call has one effect, and any other call has none | 527,916 | holds |
+| G1 a call is saved if and only if its transaction commits | 623,881 | holds |
+| G1 a response is that of the execution that committed | 277,520 | holds |
+| G2 every saved call ends | 247,331 | holds |
+| G2 all clients see one final state | 1,166,895 | holds |
+| G2 a call fails or is cancelled only for a cause that its client gave | 1,052,102 | holds |
+| G3 Stopped is true for exactly the request that stopped the call | 114,793 | holds |
+| G3 a cancel is saved if and only if its transaction commits | 156,327 | holds |
+| G3 nothing cancels a call past DisableCancel | 8,253 | holds |
+| G4 no read shows a lower revision than an earlier one | 1,712,597 | holds |
+| G4 one revision is one status | 884,556 | holds |
+| G4 every read after a returned wait shows the final state | 1,320,038 | holds |
+| G4 the same, at another node than a leader that returned it without a majority | 3,460 | holds |
+| G5 an idempotency key gives one call, and refuses another request | 504,375 | holds |
+| G5 an expired call stays finished, with at most one effect | 10,192 | holds |
+| G7 nodes without a majority or their lock confirm nothing | 3,719 | holds |
+| G7 a query returns committed data, at least as new as any earlier response | 82,219 | holds |
+| G8 no call is in doubt and no instance is fenced | 4,195,624 | holds |
+| G9 a saved call is known to every later request | 1,980,963 | holds |
+| G9 each account has an unbroken sequence on one instance, also after a power loss | 311,506 | holds |
 | G9 no process exits by itself | 10 | holds |
-| calls with one ordering key take effect in commit order | 10,285 | holds |
-| OnResult commits once, with the call's outcome | 25,053 | holds |
-| a committed timer fires once, and any other never | 12,562 | holds |
-| Do returns one result and key to all attempts of a run | 126,596 | holds |
-| signals arrive once and in order | 13,102 | holds |
-| a done parent has exactly the children that it saw | 70,145 | holds |
-| each done child of an aborted parent is compensated once | 33,114 | holds |
-| OnAbort commits once for each started run that is not done | 42,037 | holds |
-| a failed call has one re-drive, which repeats only what was undone | 25,483 | holds |
+| calls with one ordering key take effect in commit order | 9,288 | holds |
+| OnResult commits once, with the call's outcome | 24,645 | holds |
+| a committed timer fires once, and any other never | 12,551 | holds |
+| Do returns one result and key to all attempts of a run | 124,459 | holds |
+| signals arrive once and in order | 12,897 | holds |
+| a done parent has exactly the children that it saw | 69,165 | holds |
+| each done child of an aborted parent is compensated once | 32,355 | holds |
+| OnAbort commits once for each started run that is not done | 41,338 | holds |
+| a failed call has one re-drive, which repeats only what was undone | 24,426 | holds |
 
 | Further promise | Verdict |
 |---|---|
@@ -70,8 +69,8 @@ The final code, 1bf2d1c2, differs from that only in the verification of archives
 | A missing, truncated or outdated lock, or a foreign one of a peer, has no effect | Holds, also through a restart of the service. An empty node with such a lock of its own service joins once that is corrected |
 | Under a foreign lock a service runs nothing, and continues once it is corrected | Holds, from 4 s after the change |
 | A rolling upgrade from b445def9 with open calls, a rollback before the format gate, and a second upgrade | Holds, with kills, pauses, partitions and power losses in between |
-| G11: commits continue within 2 s of a kill | **Missed in at least 2 of 4 kills, at 4.2 s,** while five scenarios and a build shared the six cores, at a load of 100 to 200 on the machine's 32. G11 excludes saturated hosts, but that cause is not confirmed: a passing run deletes its record. `processes` alone, with the same seed, took at most 1.1 s in 6 kills. Earlier runs took at most 0.9 s in 9 kills and 2.0 s in 6. The measure includes the wait for an instance's next order, and in `overlap` the faults of the other service |
-| The library, fetched from a local git URL into another module, runs `docs/service.md` through `docs/first-cluster.md` | Holds on 1bf2d1c2: 4 charges |
+| G11: commits continue within 2 s of a kill | **Missed in 3 of 5 kills, by up to 0.95 s,** on saturated cores, which G11 excepts: the machine's load was about 300 on 32 cores. Before those kills, the median commit already took 0.4, 0.7 and 4.5 s. Seed 101 on 8826c0d7 took up to 4.2 s in the full run, and at most 1.1 s in 9 kills when `processes` and `overlap` each ran alone. The measure includes the wait for an instance's next order |
+| The library, fetched from a local git URL into another module, runs `docs/service.md` through `docs/first-cluster.md` | Holds on 5303b90d: 4 charges |
 
 ### Not exercised
 
