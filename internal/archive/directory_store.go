@@ -148,6 +148,8 @@ func removeUnusedDirectory(directory string) bool {
 		entries, err := file.Readdir(1)
 		if err != nil {
 			return os.Remove(directory) == nil
+		} else if len(entries) == 0 { // Readdir omits a file that was renamed or deleted after it had read its name.
+			continue
 		}
 		isLeftover := strings.HasPrefix(entries[0].Name(), temporaryPrefix) && time.Since(entries[0].ModTime()) > temporaryRetention
 		if !isLeftover || os.Remove(filepath.Join(directory, entries[0].Name())) != nil {
