@@ -163,3 +163,16 @@ The second series ran 1bf2d1c2 itself on another such machine, with waits of at 
 | Peak RSS, MiB | 54; 56; 55 | 56; 57; 56 | 56; 54; 56 | 56; 58; 58 |
 
 Most of the lower ratio to gRPC is gRPC's own rate: 74; 75; 61 thousand calls/s on the first machine, and 85; 89; 80 on the second. The two commits never alternated, so the probe's cost is unknown.
+
+## `capacity` at 9c749966
+
+Three alternating pairs with `--skip-floor` on 4 cores. In the second, the virtual CPUs waited for their host, 38 s in the run of b445def9 and 7 s in the other.
+
+| | 9c749966 | b445def9 |
+|---|---|---|
+| Calls/s per core | 2,288; 886; 1,851 | 1,088; 253; 623 |
+| p99 at 336 calls/s per core, ms | 14; 37; 16 | 48; 108; 45 |
+| At 1,008 | 30; 58; 38 | 50; 104; 52 |
+| At 3,024 | 55; 207; 72 | 133; 279; 176 |
+| CPU µs per call at 3,024 | 309; 310; 321 | 314; 313; 317 |
+| Peak RSS, MiB | 104; 85; 86 | 108; 107; 98 |
