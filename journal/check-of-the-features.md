@@ -84,3 +84,5 @@ That seed and two others then passed.
 
 Seven alarms were errors of the program: it misread a column of `status`, restored before the bucket had a first base copy, expected exit code 1 instead of 2 for a pause under the old formats,
 did not repeat a `retire` that had asked for that, expected a re-drive that is refused as documented, and two of its corruptions changed nothing that the checker had to see.
+
+Comparing run ids would fix finding 7 only in part: both histories draw them from the same counter, so two runs of one call can have the same id. The caller also needs the epoch of the run.
