@@ -60,7 +60,7 @@ type NodeConfig struct {
 	// empty whenever its disks are, so never use it for data that matters. It needs Insecure, a loopback ListenAddress or an
 	// authority from "callkernel certs init --development", and refuses the peers and disks of a service that init has created.
 	Development bool
-	// KeepOldFormats keeps the service on the stored formats of release b445def9, so that it can be rolled back. Otherwise they rise
+	// KeepOldFormats keeps the service on the stored formats that it has, so that it can be rolled back. Otherwise they rise
 	// as soon as all nodes of the service run this release, which for a single node is its first start. Fixes that need a new stored
 	// field wait until no node has the setting. It has no effect once the formats have risen.
 	KeepOldFormats bool

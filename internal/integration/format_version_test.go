@@ -49,6 +49,6 @@ func TestReplicatedDatabaseKeepsItsFormatUntilEveryNodeIsKnownToBeUpgraded(t *te
 	last.Environment.ReportedDatabaseFormat = 0
 	last.Restart()
 	for _, node := range cluster.Nodes {
-		kerneltest.WaitUntil(t, "the format is 8", func() bool { return node.QueryInt(`SELECT version FROM callkernel_meta`) == 8 })
+		kerneltest.WaitUntil(t, "the format is 9", func() bool { return node.QueryInt(`SELECT version FROM callkernel_meta`) == 9 })
 	}
 }

@@ -25,7 +25,10 @@ func (s *session) hasVersion6() bool {
 // session never changes, so it closes those that have offered an earlier one. Only Release may call it.
 func (m *Machine) updateOfferedVersion() {
 	version := uint64(wire.DecisionVersion)
-	if m.hasFormat(record.Format8) {
+	switch {
+	case m.hasFormat(record.Format9):
+		version = wire.Version7
+	case m.hasFormat(record.Format8):
 		version = wire.Version6
 	}
 	if version == m.outputs.offeredVersion {

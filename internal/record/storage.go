@@ -8,7 +8,7 @@ import (
 )
 
 // FormatVersion is the version of the schema and of the layout of its body columns.
-const FormatVersion = Format8
+const FormatVersion = Format9
 
 // The format versions that a replicated database reaches while it runs.
 const (
@@ -20,6 +20,8 @@ const (
 	Format7 = 7
 	// Format8 is the first format that release b445def9 refuses. A database gets it when the format gate of its service opens.
 	Format8 = 8
+	// Format9 is the first format that release 6209476b refuses. It has the same gate.
+	Format9 = 9
 )
 
 // Storage is the machine's view of the current transaction.

@@ -203,10 +203,10 @@ func TestInvalidFieldsAreRefused(t *testing.T) {
 }
 
 func TestHelloWithoutCommonVersion(t *testing.T) {
-	data := append(AppendHeader(nil, Header{}), byte(kindHello), 7, 9)
+	data := append(AppendHeader(nil, Header{}), byte(kindHello), 8, 9)
 	_, err := DecodeFrame(append(data, "\xff fields of a future layout"...))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))
-	require.ErrorContains(t, err, "the peer supports wire versions 7 to 9; this build supports 5 to 6")
+	require.ErrorContains(t, err, "the peer supports wire versions 8 to 9; this build supports 5 to 7")
 
 	_, err = DecodeFrame(encodeMessage(&Hello{MinVersion: 2, MaxVersion: 4, From: "a", To: "b", Incarnation: 1}))
 	require.Equal(t, base.CodeUnsupportedVersion, base.GetCode(err))

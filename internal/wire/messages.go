@@ -10,7 +10,7 @@ import (
 // The wire format versions that this build speaks.
 const (
 	MinVersion = DecisionVersion
-	MaxVersion = Version6
+	MaxVersion = Version7
 )
 
 // DecisionVersion is the version of release b445def9.
@@ -18,6 +18,9 @@ const DecisionVersion = 5
 
 // Version6 is the first version that release b445def9 does not speak. An instance offers it only once its database has format 8.
 const Version6 = 6
+
+// Version7 is the first version that release 6209476b does not speak. An instance offers it only once its database has format 9.
+const Version7 = 7
 
 // Frame is the unit that a connection carries: a header and any number of messages.
 type Frame struct {

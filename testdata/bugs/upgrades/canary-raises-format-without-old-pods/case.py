@@ -27,7 +27,7 @@ delete_pods(old_names, signal_number=signal.SIGKILL)
 # Trigger: a pod that DNS omits is declared dead after 13 s.
 record_path = pathlib.Path("data/payments-3/payments-3.db.replicas/membership")
 log_event("the old pods are deleted")
-log_event("the record has format 8:", wait_until(lambda: '"database_format":8' in record_path.read_text(), 2 if IS_CONTROL else 35))
+log_event("the record has format 9:", wait_until(lambda: '"database_format":9' in record_path.read_text(), 2 if IS_CONTROL else 35))
 create_pods(old_names, revision="b445def9")
 assert wait_until(lambda: count_confirmed_charges() == 8, 20)
 log_event("status exits with 0:", bool(wait_until_healthy(10)))

@@ -1,4 +1,4 @@
-"""Two nodes of a service with database format 8 are replaced by empty nodes of b445def9. The third stops once every node is ready."""
+"""Two nodes of a service with the latest database format are replaced by empty nodes of b445def9. The third stops once every node is ready."""
 import contextlib, http.client, os, shutil, signal, time
 
 from harness import IS_CONTROL, log_event, require_condition, wait_until

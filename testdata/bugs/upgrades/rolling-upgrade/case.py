@@ -63,7 +63,7 @@ def upgrade_service(service):
     check_formats(service, 7)
     roll_nodes(first_names, OLD_RELEASE)
     roll_nodes(choices.sample(names, len(names)), "current")
-    check_formats(service, 8)
+    check_formats(service, 9)
 
 def run_upgrade():
     start_outage("card", "the card is declined")

@@ -18,7 +18,7 @@ def run_rollback():
     init_services()
     for name in list_nodes("payments"):
         require_condition(restart_node(name, "current"), "the upgrade succeeds")
-    require_condition(wait_until(lambda: '"database_format":8' in pathlib.Path("payments-1/payments-1.db.replicas/membership").read_text(), 15), "the format rises")
+    require_condition(wait_until(lambda: '"database_format":9' in pathlib.Path("payments-1/payments-1.db.replicas/membership").read_text(), 15), "the format rises")
     for instance in instances_by_service["payments"]:
         send_to_instance(instance, "execute", statement="INSERT INTO effects VALUES ('', '', '')")
     time.sleep(3)
