@@ -15,6 +15,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/extension"
 	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
 
@@ -95,6 +96,7 @@ func (p *process) getDeployment() adminapi.Deployment {
 	}
 	for _, k := range p.listKernels() {
 		reader := p.getInspector(k)
+		deployment.Lock = extension.UnwrapKernel(k).GetAcceptedLock()
 		deployment.Instances = append(deployment.Instances,
 			adminapi.Target{Name: k.Instance().Name, Service: p.service, Inspector: reader, Controller: controller{k, reader, p.dataLimits}})
 	}

@@ -23,6 +23,12 @@ import (
 // tokenVariable has no flag, because other users can read a process's arguments.
 const tokenVariable = "CALLKERNEL_TOKEN"
 
+// nodeCommands show or repair the state of nodes, so they also work with a directory that differs from the nodes' lock. Every other command
+// refuses one that lacks instances, since it would skip them.
+var nodeCommands = []string{"status", "ui", "nodes", "replicas", "init", "drain", "retire", "force", "confirm", "recover", "restore"}
+
+func getToken() string { return strings.TrimSpace(os.Getenv(tokenVariable)) }
+
 // session holds the instances that one command works on.
 type session struct {
 	*cli
@@ -35,6 +41,8 @@ type session struct {
 	credentials             *certs.Credentials
 	remote                  *adminapi.Remote
 	closeFuncs              []func()
+	// requiresCompleteDirectory is adminapi.RemoteOptions.RequiresCompleteDirectory.
+	requiresCompleteDirectory bool
 }
 
 type (
@@ -45,7 +53,7 @@ type (
 // runQuery returns the RunE of a command that only reads.
 func (c *cli) runQuery(run sessionFunc) commandFunc {
 	return func(command *cobra.Command, args []string) error {
-		s := &session{cli: c, stdin: command.InOrStdin()}
+		s := &session{cli: c, stdin: command.InOrStdin(), requiresCompleteDirectory: !slices.Contains(nodeCommands, command.Name())}
 		defer s.closeTargets()
 		if err := s.openTargets(command.Context()); err != nil {
 			return err
@@ -89,7 +97,7 @@ func (s *session) openTargets(ctx context.Context) error {
 
 // describeMissingCredentials completes the error of a missing selection, so that one correction is enough.
 func (c *cli) describeMissingCredentials() string {
-	if c.isInsecure || c.caFile != "" && c.certFile != "" {
+	if c.isInsecure || c.caFile != "" && (c.certFile != "" || getToken() != "") {
 		return ""
 	}
 	return ". The first two also need --ca and an operator's --cert, or --insecure for instances without TLS"
@@ -97,7 +105,8 @@ func (c *cli) describeMissingCredentials() string {
 
 func (s *session) openRemote(ctx context.Context) {
 	options := adminapi.RemoteOptions{
-		LookupHost: system.GetEnvironment(ctx).LookupHost, Timeout: s.timeout, Token: strings.TrimSpace(os.Getenv(tokenVariable)),
+		LookupHost: system.GetEnvironment(ctx).LookupHost, Timeout: s.timeout, Token: getToken(),
+		RequiresCompleteDirectory: s.requiresCompleteDirectory,
 	}
 	if options.LookupHost == nil {
 		options.LookupHost = net.DefaultResolver.LookupHost
@@ -129,12 +138,14 @@ func (s *session) openDatabase(ctx context.Context) error {
 func (s *session) loadCredentials() (err error) {
 	switch {
 	case s.isInsecure: // Plain TCP needs no credentials.
-	case s.caFile == "" || s.certFile == "":
+	case s.caFile == "" || s.certFile == "" && getToken() == "":
 		err = newExitError(exitUsage, "no credentials: pass --ca and an operator's --cert, or --insecure for instances without TLS")
+	case s.certFile == "":
+		s.credentials, err = certs.LoadAuthorities(s.caFile)
 	default:
 		s.credentials, err = certs.LoadCredentials(s.caFile, s.certFile, s.getKeyFile())
 	}
-	if errors.As(err, new(x509.UnknownAuthorityError)) {
+	if errors.As(err, new(x509.UnknownAuthorityError)) || errors.As(err, new(x509.CertificateInvalidError)) {
 		return exitError{err, exitDenied}
 	}
 	return err
@@ -171,8 +182,9 @@ func (s *session) selectDirectoryTargets() error {
 	}
 	deployment := s.remote.GetDeployment(snapshot)
 	for _, name := range s.instanceNames {
-		if _, isListed := deployment.Instances.GetTarget(name); !isListed {
-			return newExitError(exitUsage, "--instance %q is not in %s", name, s.directoryFile)
+		target, isListed := deployment.Instances.GetTarget(name)
+		if err := s.checkInstanceFlag(name, target.Service, isListed); err != nil {
+			return err
 		}
 	}
 	selected := s.filterDeployment(deployment)

@@ -97,9 +97,21 @@ func (c *cli) loadDirectory() (*directory.Snapshot, error) {
 	return directory.Load(c.directoryFile)
 }
 
-// isSelected reports whether --instance and --service select the named instance or node.
+// isSelected reports whether the named instance or node matches both --instance and --service.
 func (c *cli) isSelected(name, service string) bool {
-	return c.instanceNames == nil && c.serviceNames == nil || slices.Contains(c.instanceNames, name) || slices.Contains(c.serviceNames, service)
+	return (c.instanceNames == nil || slices.Contains(c.instanceNames, name)) && (c.serviceNames == nil || slices.Contains(c.serviceNames, service))
+}
+
+// checkInstanceFlag refuses a name of --instance that the directory does not list, or whose service --service excludes.
+func (c *cli) checkInstanceFlag(name, service string, isListed bool) error {
+	switch {
+	case !isListed:
+		return newExitError(exitUsage, "--instance %q is not in %s", name, c.directoryFile)
+	case !c.isSelected(name, service):
+		return newExitError(exitUsage, "--instance %q belongs to service %q, which --service excludes; a command uses only the instances that match both flags",
+			name, service)
+	}
+	return nil
 }
 
 // checkSelection refuses an unknown --service, and an empty directory.
@@ -122,8 +134,9 @@ func (c *cli) selectListedNodes() ([]directory.Instance, error) {
 		return nil, err
 	}
 	for _, name := range c.instanceNames {
-		if _, isListed := snapshot.GetNode(name); !isListed {
-			return nil, newExitError(exitUsage, "--instance %q is not in %s", name, c.directoryFile)
+		node, isListed := snapshot.GetNode(name)
+		if err := c.checkInstanceFlag(name, node.Service, isListed); err != nil {
+			return nil, err
 		}
 	}
 	nodes := slices.DeleteFunc(slices.Clone(snapshot.ListInstances()), func(node directory.Instance) bool {

@@ -23,7 +23,7 @@ func TestStatusSaysWhyAServiceKeepsItsFormat(t *testing.T) {
 		buildNode("a-1", 7, true), buildNode("a-2", 0, false),
 		buildNode("b-1", 7, true), buildNode("b-2", 7, false),
 		buildNode("c-1", 7, false), {Node: "c-2", Service: "c", Error: new(base.Error)},
-		buildNode("d-1", 8, true), buildNode("e-1", 0, false), buildNode("f-1", 7, false),
+		buildNode("d-1", 9, true), buildNode("e-1", 0, false), buildNode("f-1", 7, false),
 	})
 	require.NoError(t, p.writer.Flush())
 	require.Equal(t, `Service a keeps database format 7 until these nodes are upgraded: a-2.

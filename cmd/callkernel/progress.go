@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -17,10 +18,8 @@ const (
 // describe runs on another goroutine, and nothing else may print meanwhile.
 func (c *cli) showProgress(describe func() string) (stop func()) {
 	interval, format, suffix := logProgressInterval, "%s (%s)\n", ""
-	if file, isFile := c.stderr.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			interval, format, suffix = terminalProgressInterval, eraseLine+"%s (%s)", eraseLine
-		}
+	if isTerminal(c.stderr) {
+		interval, format, suffix = terminalProgressInterval, eraseLine+"%s (%s)", eraseLine
 	}
 	startTime, stopped := time.Now(), make(chan struct{})
 	var printing sync.WaitGroup
@@ -39,4 +38,14 @@ func (c *cli) showProgress(describe func() string) (stop func()) {
 		close(stopped)
 		printing.Wait()
 	}
+}
+
+// isTerminal reports whether output is a character device.
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(interface{ Stat() (os.FileInfo, error) })
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

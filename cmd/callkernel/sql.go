@@ -38,7 +38,7 @@ Numbers have all their digits, and a real the shortest exact form, such as 1.0. 
   text   quoted if it could be misread  always quoted     a string, or {"text_base64": ...} if it is not UTF-8
   blob   x'00ff'                        \x00ff            {"blob_base64": "AP8="}
 
-CSV never changes a text, so import it into a spreadsheet as text.`,
+CSV changes no text in a file or pipe, so import it into a spreadsheet as text. On a terminal, it escapes control characters.`,
 		Example: `  callkernel sql -s booking "SELECT count(*) FROM bookings"` + "\n" + `  callkernel sql -s booking --csv - < week.sql > week.csv`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    c.runQuery(func(ctx context.Context, s *session, args []string) error { return s.runSQL(ctx, args[0], options) }),
@@ -82,7 +82,7 @@ func (s *session) runSQL(ctx context.Context, query string, options sqlOptions) 
 	defer rows.Close()
 	writeRows, output := writeTable, bufio.NewWriterSize(s.stdout, outputBufferBytes)
 	if options.isCSV {
-		writeRows = writeCSV
+		writeRows = csvFormat{escapesText: isTerminal(s.stdout)}.writeCSV
 	} else if s.isJSON {
 		writeRows = writeJSONRows
 	}

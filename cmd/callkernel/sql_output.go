@@ -132,8 +132,14 @@ func countPlainBytes(text string) int {
 	return len(text)
 }
 
+// csvFormat has the settings of --csv.
+type csvFormat struct {
+	// escapesText keeps a text from controlling the terminal.
+	escapesText bool
+}
+
 // writeCSV quotes text and nothing else, so that it differs from NULL, which is empty, from numbers and from blobs. encoding/csv cannot do that.
-func writeCSV(ctx context.Context, output *bufio.Writer, rows *servicewide.Rows) error {
+func (f csvFormat) writeCSV(ctx context.Context, output *bufio.Writer, rows *servicewide.Rows) error {
 	var line []byte
 	return scanCells(ctx, rows, true, func(cells []any) error {
 		line = line[:0]
@@ -143,6 +149,9 @@ func writeCSV(ctx context.Context, output *bufio.Writer, rows *servicewide.Rows)
 			case []byte:
 				line = hex.AppendEncode(append(line, `\x`...), value)
 			case string:
+				if f.escapesText {
+					value = escapeText(value)
+				}
 				line = append(append(append(line, '"'), strings.ReplaceAll(value, `"`, `""`)...), '"')
 			default:
 				line = appendNumber(line, cell)

@@ -38,6 +38,8 @@ type Client struct {
 	options ClientOptions
 	// locate returns the client of the node to ask. reason says why that may not run the instance.
 	locate func(context.Context) (node *Client, reason string, _ error)
+	// checkNode, if set, can refuse a request before it is sent to the result of locate.
+	checkNode func(ctx context.Context, node *Client) error
 
 	// transport uses no proxy and follows no redirect, so credentials go to Address only.
 	transport   *http.Transport
@@ -131,7 +133,10 @@ func sendRequest[Result any](ctx context.Context, c *Client, route string, body 
 		if err != nil {
 			return result, err
 		}
-		hasMoved, err := node.exchangeJSON(ctx, c.options.Instance, route, body, &result)
+		var hasMoved bool
+		if err = c.approveNode(ctx, node); err == nil {
+			hasMoved, err = node.exchangeJSON(ctx, c.options.Instance, route, body, &result)
+		}
 		switch {
 		case hasMoved && isFirstTry && node != c:
 			time.Sleep(maxLocationAge)
@@ -143,6 +148,13 @@ func sendRequest[Result any](ctx context.Context, c *Client, route string, body 
 			return result, err
 		}
 	}
+}
+
+func (c *Client) approveNode(ctx context.Context, node *Client) error {
+	if c.checkNode == nil {
+		return nil
+	}
+	return c.checkNode(ctx, node)
 }
 
 func (c *Client) exchangeJSON(ctx context.Context, instance, route string, body, result any) (hasMoved bool, _ error) {

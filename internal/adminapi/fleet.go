@@ -23,6 +23,8 @@ type Target struct {
 	Controller Controller
 	// Directory is the one that lists the instance, or nil.
 	Directory *directory.Snapshot
+	// compareLocks, if set with Directory, compares that with the lock of the node that runs the instance.
+	compareLocks func(context.Context) (lockComparison, error)
 }
 
 // Fleet is a set of instances.

@@ -86,7 +86,7 @@ func (m *Monitor) GetStatus(ctx context.Context, deployment Deployment) Status {
 	var group sync.WaitGroup
 	group.Go(func() { status.Nodes = m.ListNodes(ctx, deployment.Services...) })
 	status.Instances = mapConcurrently(deployment.Instances, func(target Target) InstanceStatus {
-		summary, age, err := pollTarget(ctx, m, m.summaries.getValue(target.Name), target.Inspector.GetSummary)
+		summary, age, err := pollTarget(ctx, m, m.summaries.getValue(target.Name), target.getCheckedSummary)
 		target.addLayoutProblem(&summary)
 		return InstanceStatus{Reply: Reply[Summary]{target.Name, summary, convertError(err)}, Service: target.Service, Age: age}
 	})
@@ -110,7 +110,7 @@ func (t Target) addLayoutProblem(summary *Summary) {
 	if t.Directory == nil {
 		return
 	}
-	if err := t.Directory.CheckLayout(t.Service); err != nil {
+	if err := t.Directory.CheckLayout(t.Service); err != nil && !slices.Contains(summary.Problems, convertError(err).Message) {
 		summary.Problems = append(slices.Clip(summary.Problems), convertError(err).Message)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
 const unresponsiveNodeProblem = "The node has not answered."
@@ -22,6 +23,8 @@ type Deployment struct {
 	IsOneNode bool
 	// ListServiceInstances, if set with IsOneNode, returns the names of all instances of the node's service.
 	ListServiceInstances func() []string
+	// Lock, if set with IsOneNode, is the lock of the node's service that the node has accepted.
+	Lock *directory.Lock
 }
 
 // Service finds the nodes of one service.

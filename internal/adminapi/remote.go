@@ -30,6 +30,8 @@ type RemoteOptions struct {
 	Token        string
 	// Timeout bounds each request, including the search for the node that runs its instance.
 	Timeout time.Duration
+	// RequiresCompleteDirectory refuses each request to an instance of whose service the directory lacks a part, by its node's lock.
+	RequiresCompleteDirectory bool
 }
 
 // Remote reaches the nodes of a directory, and each instance on the node that runs it now.
@@ -76,12 +78,18 @@ func (r *Remote) getClient(key nodeKey) *nodeClient {
 // GetDeployment returns the instances and services of snapshot. It sends no request.
 func (r *Remote) GetDeployment(snapshot *directory.Snapshot) (deployment Deployment) {
 	var serviceNames []string
+	checker := &lockChecker{snapshot: snapshot}
 	for _, name := range snapshot.ListNames() {
 		instance, _ := snapshot.GetInstance(name)
 		client := &Client{options: ClientOptions{Instance: name, Timeout: r.options.Timeout}}
-		client.locate = func(ctx context.Context) (*Client, string, error) { return r.locateInstance(ctx, snapshot, instance) }
-		deployment.Instances = append(deployment.Instances,
-			Target{Name: name, Service: instance.Service, Inspector: client, Controller: client, Directory: snapshot})
+		client.locate = func(ctx context.Context) (*Client, string, error) { return r.locateInstance(ctx, checker, instance) }
+		if r.options.RequiresCompleteDirectory {
+			client.checkNode = checker.checkCoverage
+		}
+		deployment.Instances = append(deployment.Instances, Target{
+			Name: name, Service: instance.Service, Inspector: client, Controller: client, Directory: snapshot,
+			compareLocks: func(ctx context.Context) (lockComparison, error) { return checker.compareWithRunner(ctx, client) },
+		})
 		serviceNames = append(serviceNames, instance.Service)
 	}
 	slices.Sort(serviceNames)
@@ -156,15 +164,15 @@ func (r *Remote) listNodes(ctx context.Context, snapshot *directory.Snapshot, na
 
 // locateInstance returns the node that runs instance, as soon as one says so. Otherwise it returns the node of the
 // instance's name, which answers for a kernel that waits, and says why none runs the instance.
-func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapshot, instance directory.Instance) (_ *Client, reason string, _ error) {
-	service, _ := snapshot.GetService(instance.Service)
+func (r *Remote) locateInstance(ctx context.Context, checker *lockChecker, instance directory.Instance) (_ *Client, reason string, _ error) {
+	service, _ := checker.snapshot.GetService(instance.Service)
 	var namesake *Client
 	if service.Instances == 0 {
 		if namesake = r.getClient(nodeKey{instance.Name, instance.Service, instance.AdminAddress}).Client; service.Replicas == 1 {
 			return namesake, "", nil
 		}
 	}
-	nodes, err := r.listNodes(ctx, snapshot, instance.Service)
+	nodes, err := r.listNodes(ctx, checker.snapshot, instance.Service)
 	if err != nil {
 		return nil, "", err
 	}
@@ -178,6 +186,11 @@ func (r *Remote) locateInstance(ctx context.Context, snapshot *directory.Snapsho
 	}
 	if err := explainUnresponsiveNodes(statuses); err != nil && reason == "" {
 		return nil, "", err
+	}
+	if reason == "" {
+		if err := checker.findContradiction(ctx, statuses); err != nil {
+			return nil, "", err
+		}
 	}
 	reason = cmp.Or(reason, "No node has a replica of it. Restore its backup, and recover it.")
 	return nil, "", base.Errorf(CodeUnreachable, "no node runs the instance. %s", reason)

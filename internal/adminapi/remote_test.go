@@ -29,7 +29,7 @@ func locateOnNode(t *testing.T, getReplica func(requestCount int64) base.Replica
 		directory.Instance{Name: "payments-1", Service: "payments", Address: "127.0.0.1:7000", AdminAddress: server.Listener.Addr().String()})
 	require.NoError(t, err)
 	instance, _ := snapshot.GetInstance("payments.0")
-	_, _, err = NewRemote(t.Context(), RemoteOptions{Timeout: time.Minute}).locateInstance(t.Context(), snapshot, instance)
+	_, _, err = NewRemote(t.Context(), RemoteOptions{Timeout: time.Minute}).locateInstance(t.Context(), &lockChecker{snapshot: snapshot}, instance)
 	return requests.Load(), err
 }
 

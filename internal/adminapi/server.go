@@ -109,6 +109,7 @@ func (s Server) NewHandler() http.Handler {
 	for route, serve := range map[string]endpoint{
 		statusRoute:               s.serveStatus,
 		serviceInstancesRoute:     s.serveServiceInstances,
+		serviceLockRoute:          s.serveServiceLock,
 		"GET /api/v1/fleet":       board.serveFleet,
 		"POST /api/v1/calls/list": board.serveListing,
 		"GET /api/v1/calls/{id}":  board.serveTrace,

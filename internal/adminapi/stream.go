@@ -172,7 +172,10 @@ func sendStream[Result any](ctx context.Context, c *Client, route string, body a
 		return result, err
 	}
 	defer context.AfterFunc(node.lifetime, func() { cancel(nil) })()
-	response, err := node.openStream(ctx, c.options.Instance, route, body, upload)
+	var response io.ReadCloser
+	if err = c.approveNode(ctx, node); err == nil {
+		response, err = node.openStream(ctx, c.options.Instance, route, body, upload)
+	}
 	if base.GetCode(err) == CodeUnreachable && reason != "" {
 		return result, base.Errorf(CodeUnreachable, "no node runs the instance. %s", reason)
 	} else if err != nil {

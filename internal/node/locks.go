@@ -72,6 +72,9 @@ func (n *Node) getLock() *directory.Lock {
 	return n.options.GetDirectory().GetLock(n.options.Self.Service)
 }
 
+// GetAcceptedLock returns the lock of the kernel's service that its node has accepted, or nil.
+func (k *Kernel) GetAcceptedLock() *directory.Lock { return k.Node.getLock() }
+
 // getDiskID returns the id in the node's record, or 0.
 func (n *Node) getDiskID() directory.ServiceID { return directory.ServiceID(n.record.Deployment) }
 
