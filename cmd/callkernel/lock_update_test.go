@@ -63,7 +63,7 @@ func TestDrainRemovesOnlyInstanceWithoutShardsFromLock(t *testing.T) {
 func TestDrainIsFinalForOperatorWithMissingOrEarlierLock(t *testing.T) {
 	t.Parallel()
 	d, _ := startLockedPayments(t)
-	d.waitForOutput(`"database_format": 8`, "nodes", "--json")
+	d.waitForOutput(`"database_format": 9`, "nodes", "--json")
 	earlier := d.loadPaymentsLock()
 	content, err := os.ReadFile(d.getPath("directory.yaml"))
 	require.NoError(t, err)
