@@ -161,7 +161,7 @@ func (b *schemaBuilder) describeStruct(goType reflect.Type) *schema {
 
 func (b *schemaBuilder) describeMember(member jsoncodec.Member) *schema {
 	goType := member.Field.Type
-	if b.overrides[goType] != nil {
+	if override := b.overrides[goType]; override != nil && override != predefinedSchemas[goType] {
 		return b.describeType(goType)
 	}
 	isPointer := goType.Kind() == reflect.Pointer && goType.Name() == ""
