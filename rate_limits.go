@@ -28,7 +28,7 @@ import (
 // Before database format 8, an instance has only its own share, which can be 0.
 //
 // During a rollout, the higher count applies. With another period or name, or without a limit, each instance follows its own
-// release.
+// release. The permits of a longer period are free again 11 seconds and one new period after the instance has started with the shorter one.
 //
 // A short handler can have a limit too. A child call takes a permit of its own method, and other hooks and queries take none.
 func WithRateLimit(count int, period time.Duration) HandlerOption {

@@ -107,6 +107,7 @@ func New(options Options, members Members, now time.Duration) *Limiter {
 		l.division, hasLostCharges = stored.Division, stored.Incarnation != options.Incarnation
 		l.division.Positions = slices.Clone(stored.Division.Positions)
 		for _, c := range stored.Charges {
+			c.Remaining = l.rate.limitCharge(c.Remaining)
 			l.owner.charges.insert(now+c.Remaining, c.Count) // Rounding it again would add up over restarts.
 		}
 		if l.rate.Count == 0 { // The release that has the limit again has to notice a recovery.

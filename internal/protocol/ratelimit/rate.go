@@ -2,6 +2,8 @@ package ratelimit
 
 import (
 	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // The bounds of a Rate.
@@ -36,6 +38,15 @@ func (r Rate) getMargin() time.Duration { return min(r.Period/100*marginPercent,
 
 // getCooldown returns the time from the end of a permit's use until it can be granted again.
 func (r Rate) getCooldown() time.Duration { return r.Period + r.Period/driftDivisor }
+
+// limitCharge bounds the remaining time of a stored charge, which can stem from a release with a longer period. No use that it counts
+// ends later than the validity of a grant and the margin.
+func (r Rate) limitCharge(remaining time.Duration) time.Duration {
+	if r.Count == 0 {
+		return remaining
+	}
+	return min(remaining, wire.MaxPermitValidity+maxMargin+r.getCooldown()+r.Period/chargeResolutionDivisor)
+}
 
 // getTick returns the resolution of timers.
 func (r Rate) getTick() time.Duration { return min(r.Period/100, maxTick) }
