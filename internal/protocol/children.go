@@ -78,11 +78,13 @@ func (m *Machine) endChildren(r *run, state base.State) {
 }
 
 // reportToParent runs when a child finishes, and again when its parent does if that is later. It
-// resumes an open parent, or queues the compensation. child must be under edit.
+// resumes or fails an open parent, or queues the compensation. child must be under edit.
 func (m *Machine) reportToParent(child *call) {
 	parentID := child.GetOptions().Parent
 	switch {
 	case parentID == 0: // The call is not a child.
+	case child.ParentState == 0 && isRefusedRedrive(&child.CallRecord):
+		m.failParentOfRefusedChild(child)
 	case child.ParentState == 0:
 		parent := m.findWaitingParent(parentID, child.ID.Counter)
 		if parent != nil && slices.Contains(listAwaitedChildren(&parent.RunRecord), child.ID.Counter) {
