@@ -53,7 +53,7 @@ func WaitInAttempt(
 	err := waitForCall()
 	e.post(attemptNotice{func() { e.machine.EndWait(wait) }})
 	if !hasAttemptContext {
-		return err
+		return run.replaceRefusal(id, err)
 	}
 	_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
 	return run.noteChildEnd(id, run.suspendOnMismatch(err))

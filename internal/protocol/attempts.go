@@ -63,6 +63,9 @@ type Attempt struct {
 	// onlySlotTimer is armed while that is its method's only one.
 	onlySlotTimer timer
 
+	// needsCrashMarker says that the latest wait recurs in every attempt, so that a crash after it counts like one at the start.
+	needsCrashMarker bool
+
 	// These say what the host has been told.
 	started, parked, ended bool
 
@@ -175,6 +178,12 @@ func (m *Machine) endAttempts(shouldEnd func(*run) bool) {
 // parkRun makes the current attempt wait. If too many do, it ends the attempt instead.
 func (m *Machine) parkRun(r *run) {
 	m.markRunHealthy(r)
+	m.parkAttempt(r, false)
+}
+
+// parkAttempt is parkRun for a wait that need not be progress. needsCrashMarker sets that field of the attempt.
+func (m *Machine) parkAttempt(r *run, needsCrashMarker bool) {
+	r.current.needsCrashMarker = needsCrashMarker
 	isFull := m.scheduler.parkedAttempts >= m.limits.MaxParkedAttempts ||
 		m.scheduler.parkedBytes >= maxParkedBytes && r.current.requestBytes > maxParkedBytes/m.limits.MaxParkedAttempts
 	if m.stopping || isFull && r.current.WaitContext != DeadlineContext {
@@ -234,13 +243,12 @@ func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
 		return
 	case !a.started:
 		a.started = true
-		if r.Execution.HasCrashMarker {
-			m.armTimer(&a.markerTimer, scheduler.GetMarkerWindow(&r.Execution), a)
-		}
+		m.armMarkerTimer(a)
 		r.detachRequest()
 		m.host.StartAttempt(a, job)
 	case a.parked:
 		m.setParked(a, false)
+		m.armMarkerTimer(a)
 		m.host.ResumeAttempt(a)
 	case a.timeoutTimer.isArmed(): // It is not if it fired during a wait that ended in the same transaction.
 		return
@@ -248,6 +256,12 @@ func (m *Machine) reconcileCurrentAttempt(a *Attempt) {
 	if job.Timeout > 0 {
 		m.armTimer(&a.timeoutTimer, job.Timeout, a)
 		a.timeoutAt = a.timeoutTimer.at
+	}
+}
+
+func (m *Machine) armMarkerTimer(a *Attempt) {
+	if execution := &a.run.Execution; execution.HasCrashMarker {
+		m.armTimer(&a.markerTimer, scheduler.GetMarkerWindow(execution), a)
 	}
 }
 

@@ -251,7 +251,10 @@ func (a *Attempt) TakePermit() *ratelimit.Permit { return a.newPermit.Swap(nil) 
 // AwaitPermit parks a until it has a further permit. a must have passed CheckAttempt.
 func (m *Machine) AwaitPermit(a *Attempt) {
 	a.WaitContext = DeadlineContext // A new attempt could outlast its permit before the same step again.
-	m.parkRun(a.run)
+	if a.run.Execution.HasCrashMarker { // The attempt runs no function while it waits, but has made no progress either.
+		m.editExecution(&a.run.task).HasCrashMarker = false
+	}
+	m.parkAttempt(a.run, true)
 	m.scheduleTask(&a.run.task)
 }
 

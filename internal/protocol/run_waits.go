@@ -14,15 +14,19 @@ import (
 var errSignalsUnreachable = base.MarkPermanent(base.Errorf(base.CodeInDoubt,
 	"no further signal can arrive, because the caller's database has lost commits or was retired"))
 
-// LoadSelection returns the value of the step name of the run of a, which is zero if there is none.
-func (m *Machine) LoadSelection(a *Attempt, name string) (selection record.Selection, isSaved bool, err error) {
-	return m.getSteps(a.run).LoadSelection(name)
+// Select saves the earliest of cases that has happened as the step name, or else parks a.
+func (m *Machine) Select(a *Attempt, name string, cases *workflow.WaitCases) (record.Selection, error) {
+	return m.selectCase(a, name, cases, true)
 }
 
-// Select saves the earliest of cases that has happened as the step name, or else parks a.
-func (m *Machine) Select(a *Attempt, name string, cases *workflow.WaitCases) (selection record.Selection, err error) {
+// PollSelection is Select, except that it changes nothing if none of cases has happened.
+func (m *Machine) PollSelection(a *Attempt, name string, cases *workflow.WaitCases) (record.Selection, error) {
+	return m.selectCase(a, name, cases, false)
+}
+
+func (m *Machine) selectCase(a *Attempt, name string, cases *workflow.WaitCases, mayPark bool) (record.Selection, error) {
 	r := a.run
-	selection, isSaved, err := m.LoadSelection(a, name)
+	selection, isSaved, err := m.getSteps(r).LoadSelection(name)
 	if err != nil || selection.IsDecided() {
 		return selection, err
 	}
@@ -38,7 +42,7 @@ func (m *Machine) Select(a *Attempt, name string, cases *workflow.WaitCases) (se
 	}
 	wait := workflow.Wait{Name: name, Cases: cases, Children: children, MayHaveSignals: r.SignalCount > 0 || r.Redrive != nil}
 	switch hasConsumedSignal, err := m.getSteps(r).Decide(&wait, &selection, m.now.Wall); {
-	case err != nil:
+	case err != nil, !mayPark && !selection.IsDecided():
 		return selection, err
 	case hasConsumedSignal:
 		m.events[eventSignalConsumed]++

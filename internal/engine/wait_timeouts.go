@@ -1,0 +1,22 @@
+package engine
+
+import (
+	"context"
+)
+
+// recheckWait returns waitErr, the error of a wait with ctx, unless ctx has ended and the wait is over all the same.
+// An attempt can stay parked long after the event that it waited for: during a pause, or without a concurrency slot or a permit. The
+// error of ctx would then select a fallback beside a result that had arrived in time. poll runs on the writer, and must not park the attempt.
+func (r *Run) recheckWait(ctx context.Context, waitErr error, poll func() (isOver bool, _ error)) error {
+	if waitErr == nil || ctx.Err() == nil || r.ctx.Err() != nil {
+		return waitErr
+	}
+	isOver := false
+	if err := r.apply(context.WithoutCancel(ctx), func() (err error) {
+		isOver, err = poll()
+		return err
+	}); err != nil || isOver {
+		return err
+	}
+	return waitErr
+}
