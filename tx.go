@@ -84,7 +84,7 @@ func (tx *Tx) GetStatus(_ context.Context, id CallID) (Status, error) {
 // [Kernel.WaitCancel] says which.
 //
 // If the call has failed and was re-driven, the request also applies to its re-drives. The result then names the latest one, so that
-// WaitCancel reports its outcome.
+// WaitCancel reports its outcome. If one of them has expired, Cancel returns [ErrExpired], since that may have been done or re-driven.
 func (tx *Tx) Cancel(_ context.Context, id CallID) (CancelID, error) {
 	return tx.unwrap().Cancel(id)
 }

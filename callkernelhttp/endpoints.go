@@ -280,9 +280,6 @@ func (h *handler) cancelCall(ctx context.Context, status callkernel.Status) (cal
 	// One pass is enough, except after a forced re-drive, or at a leader of the previous release, which cancels no re-drive.
 	for id := status.CallID; status.State != callkernel.StateDone && !id.IsZero(); id = status.RedrivenAs {
 		cancelID, err := runWithTimeout(ctx, func(ctx context.Context) (callkernel.CancelID, error) { return h.node.Cancel(ctx, id) })
-		if id != status.CallID && base.GetCode(err) == base.CodeExpired { // Only a finished call expires.
-			break
-		}
 		if err == nil {
 			status, err = h.readStatusAfterCommit(ctx, cancelID.CallID)
 		}

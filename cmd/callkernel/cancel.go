@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -74,11 +75,10 @@ func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string)
 	for _, call := range calls {
 		latest := call.Record
 		for redrive, err := range call.caller.ScanRedrives(ctx, call.Record) {
-			if err != nil && base.GetCode(err) != base.CodeExpired {
-				return err
-			} else if err == nil {
-				latest = redrive
+			if err != nil { // An expired re-drive may be done, or have an open one.
+				return fmt.Errorf("read the re-drive %s of call %s: %w", latest.RedrivenAs, latest.CallID, err)
 			}
+			latest = redrive
 		}
 		plan.calls = append(plan.calls, newSelectedCall(&call.Record, &latest))
 	}

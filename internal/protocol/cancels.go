@@ -37,13 +37,14 @@ func (m *Machine) DraftCancelWithToken(draft *Draft, id base.CallID, token uint6
 	return m.DraftCancel(draft, id)
 }
 
-// readRedriveChain returns the call id, followed by its re-drive, the re-drive of that, and so on. The chain ends before an expired
-// call, which has finished.
+// readRedriveChain returns the call id, followed by its re-drive, the re-drive of that, and so on. It returns CodeExpired if one of
+// them has expired, since that may be done or have an open re-drive.
 func (m *Machine) readRedriveChain(draft *Draft, id base.CallID) (calls []record.CallRecord, _ error) {
 	for {
 		call, err := m.ReadCall(draft, id)
 		if len(calls) > 0 && base.GetCode(err) == base.CodeExpired {
-			return calls, nil
+			return nil, base.Errorf(base.CodeExpired, "call %s was re-driven, and the retention of the re-drive %s has ended, so its outcome is unknown; "+
+				"if that has an open re-drive, cancel it by its own id, which a search by label or key finds", calls[0].ID, id)
 		}
 		if calls = append(calls, call); err != nil || call.RedrivenAs.IsZero() {
 			return calls, err

@@ -80,7 +80,7 @@ func (m *Machine) saveLostSignals(c *call) {
 	if c.State == base.StateDone || c.AckedSignalCount == c.SignalCount || !c.mayBeRepeatedByParent() {
 		return
 	}
-	if len(m.storage.ListSteps(c.Options.Parent)) == 0 { // The parent's steps have expired.
+	if !m.storage.HasSteps(c.Options.Parent) { // The parent's steps have expired.
 		return
 	}
 	for _, signal := range m.listLostSignals(&c.CallRecord) {

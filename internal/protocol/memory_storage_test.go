@@ -118,3 +118,5 @@ func (*memoryStorage) HasKeysThrough(base.RecordID) bool { return false }
 func (*memoryStorage) HasKeysExcept(func(base.CallID) bool) bool { return false }
 
 func (*memoryStorage) LoadKey(string) (record.KeyRecord, bool) { return record.KeyRecord{}, false }
+
+func (*memoryStorage) FindReleasedCompensation(base.CallID) base.CallID { return base.CallID{} }

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"math"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -129,12 +128,19 @@ func (m *Machine) loadAwaitedCall(id base.RecordID) *call {
 // parent. Only that one may overtake an ancestor, so the children of a run keep their order.
 func (m *Machine) loadFirstOrderedSibling(child *call) *call {
 	ordering, _ := getOrderingEntry(child)
-	parentKey := int64(child.Options.Parent)
-	for _, sibling := range m.storage.ListEntries(record.ChildIndex, record.Entry{Key: parentKey}, parentKey, math.MaxInt) {
-		ordering.Call = sibling.Call
-		if next := m.storage.ListEntries(record.OrderingIndex, ordering, ordering.Key, 1); len(next) > 0 && next[0] == ordering {
+	sibling := record.Entry{Key: int64(child.Options.Parent)}
+	for { // Both indexes are ordered by call, so each lookup skips the calls that only the other one has.
+		siblings := m.storage.ListEntries(record.ChildIndex, sibling, sibling.Key, 1)
+		if len(siblings) == 0 {
+			return nil
+		}
+		ordering.Call = siblings[0].Call
+		next := m.storage.ListEntries(record.OrderingIndex, ordering, ordering.Key, 1)
+		if len(next) == 0 {
+			return nil
+		}
+		if sibling.Call = next[0].Call; next[0] == ordering {
 			return m.loadCall(sibling.Call)
 		}
 	}
-	return nil
 }

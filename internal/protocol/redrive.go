@@ -184,7 +184,7 @@ func (m *Machine) settleCompensation(c *call) {
 		return
 	}
 	if c.GetCompensationEntry().Call == 0 {
-		m.storage.RemoveEntry(record.CompensationIndex, record.Entry{Key: record.GetCompensationKey(c.Options.Compensates), Call: c.ID.Counter})
+		m.storage.SettleCompensation(record.Entry{Key: record.GetCompensationKey(c.Options.Compensates), Call: c.ID.Counter})
 	}
 }
 

@@ -16,12 +16,22 @@ type CheckSubmittedFunc func(undoneID base.CallID, ids []base.CallID) (id base.C
 func (m *Machine) FindCompensation(undoneID base.CallID) (base.CallID, base.State) {
 	switch c := m.loadFirstCall(record.CompensationIndex, record.GetCompensationKey(undoneID)); {
 	case c == nil:
-		return base.CallID{}, base.StateDone
+		return m.findReleasedCompensation(undoneID)
 	case c.ResultPending:
 		return c.ID, base.StateRunning
 	default:
 		return c.ID, c.State
 	}
+}
+
+// findReleasedCompensation is FindCompensation for the compensations whose FailureRetention has ended.
+func (m *Machine) findReleasedCompensation(undoneID base.CallID) (base.CallID, base.State) {
+	id := m.storage.FindReleasedCompensation(undoneID)
+	if id.IsZero() {
+		return id, base.StateDone
+	}
+	released, _ := m.ReadCall(&Draft{}, id) // Its state is 0 once it has expired.
+	return id, released.State
 }
 
 // NoteSubmittedCompensation records that the abort hook a has submitted the call id to another instance.

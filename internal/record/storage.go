@@ -47,6 +47,8 @@ type Storage interface {
 
 	// ListSteps returns the steps of run, in an order that depends only on their keys.
 	ListSteps(run base.RecordID) []Step
+	// HasSteps reports whether run has a step, without reading any.
+	HasSteps(run base.RecordID) bool
 	LoadStep(run base.RecordID, key StepKey) (Step, bool)
 	SaveStep(run base.RecordID, step Step)
 	DeleteStep(run base.RecordID, key StepKey)
@@ -54,6 +56,7 @@ type Storage interface {
 	Evictor
 	SignalStorage
 	FailedRunStorage
+	CompensationStorage
 	HoldStorage
 	CallbackStorage
 	RateLimitStorage
@@ -83,6 +86,14 @@ type Storage interface {
 	GetMaintenanceTime() base.WallTime
 	// GetCollectionHorizon returns a commit after which no record that GC has deleted was closed, and its time if that is known.
 	GetCollectionHorizon() (base.RecordID, base.WallTime)
+}
+
+// CompensationStorage is the part of Storage that remembers unsettled compensations beyond their entries in CompensationIndex.
+type CompensationStorage interface {
+	// FindReleasedCompensation returns a compensation of the call undoneID whose FailureRetention has ended before it was settled, or zero.
+	FindReleasedCompensation(undoneID base.CallID) base.CallID
+	// SettleCompensation removes entry from CompensationIndex, and from the released compensations.
+	SettleCompensation(entry Entry)
 }
 
 // Index is an ordered set of entries, through which calls that are not resident are found.

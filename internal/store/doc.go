@@ -26,6 +26,7 @@
 //	                           the hashes of labels, routing keys and idempotency keys
 //	failures, failed_runs, compensations
 //	                           what a re-drive needs
+//	released_compensations     compensations that expired unsettled, at about 30 bytes each and for ever
 //	repairs                    the repairs that have committed
 //	plain_times                no rows; it exists once time arguments have no suffix
 //	segments, expiry           the schedule of GC

@@ -84,7 +84,7 @@ func (s *Store) ListEvictedRuns(first, last base.RecordID, limit int) (ids []bas
 func (s *Store) LoadRun(id base.RecordID) (record.RunRecord, bool) {
 	run, found, err := s.reader.ReadRun(id)
 	if err == nil && !found {
-		err = base.Errorf(base.CodeCorrupt, "an index refers to the missing run %d", id)
+		err = base.Errorf(base.CodeCorrupt, "%w: an index refers to the missing run %d", ErrInconsistent, id)
 	}
 	return run, s.check(err)
 }

@@ -147,23 +147,29 @@ func (s *Store) releaseFailedCall(id, closedAt base.RecordID, now base.WallTime)
 		return
 	}
 	if entry := call.GetCompensationEntry(); entry.Call != 0 {
-		s.RemoveEntry(record.CompensationIndex, entry)
+		s.releaseCompensation(call.ID, entry)
 	}
 	if call.SignalCount > 0 {
 		s.DeleteSignals(id)
 	}
-	commit := s.state.lastCommit
-	if call.GetOptions().HasIdempotencyKey {
-		closedAt -= failedOffset - keyedOffset
-	} else {
-		closedAt = commit
-		s.scheduleExpiry(id, commit)
-		s.state.openBytes += int64(rowOverheadBytes + len(stored.body) + call.Request.ExternalSize + call.Response.ExternalSize)
-		if s.state.endAt == 0 {
-			s.scheduleSegmentEnd(now)
-		}
+	if call.GetOptions().HasIdempotencyKey || s.isKeptByFailedCall(&call) {
+		s.exec(updateClosedAt, int64(closedAt-failedOffset+keyedOffset), int64(id))
+		return
 	}
-	s.exec(`UPDATE callkernel_records SET closed_at = ? WHERE id = ?`, int64(closedAt), int64(id))
+	s.handToSweep(stored, &call, now)
+	s.releaseRedrives(&call, now)
+}
+
+const updateClosedAt = `UPDATE callkernel_records SET closed_at = ? WHERE id = ?`
+
+// handToSweep starts the Retention of call, which has the row stored.
+func (s *Store) handToSweep(stored storedRecord, call *record.CallRecord, now base.WallTime) {
+	s.scheduleExpiry(stored.id, s.state.lastCommit)
+	s.state.openBytes += int64(rowOverheadBytes + len(stored.body) + call.Request.ExternalSize + call.Response.ExternalSize)
+	if s.state.endAt == 0 {
+		s.scheduleSegmentEnd(now)
+	}
+	s.exec(updateClosedAt, int64(s.state.lastCommit), int64(stored.id))
 }
 
 func codeFailedRun(c *binenc.Coder, run *record.FailedRun) {

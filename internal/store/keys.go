@@ -119,17 +119,24 @@ func (s *Store) expireKeys(now base.WallTime) {
 	args := []any{int64(now), int64(s.limits.BatchSize), int64(packSpanIDs)}
 	renewedExpiry := now.Add(max(s.limits.IdempotencyKeyRetention, s.limits.Retention, minSegmentDuration))
 	s.exec(`UPDATE callkernel_keys SET expires_at = ?4 WHERE `+isExpired+` AND `+recordNeedsKey, append(args, int64(renewedExpiry))...)
-	s.deleteKeyedCalls(`DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+recordNeedsKey+` RETURNING call`, args...)
+	s.deleteKeyedCalls(now, `DELETE FROM callkernel_keys WHERE `+isExpired+` AND NOT `+recordNeedsKey+` RETURNING call`, args...)
 	s.loadNextKeyExpiry(now)
 }
 
 // deleteKeyedCalls deletes the closed calls whose ids query returns.
-func (s *Store) deleteKeyedCalls(query string, args ...any) {
+func (s *Store) deleteKeyedCalls(now base.WallTime, query string, args ...any) {
 	var ids []base.RecordID
 	s.query(query, func(row database.Row) { ids = append(ids, base.RecordID(row.Int(0))) }, args...)
 	countRow := func(row database.Row) { s.state.collectedBytes += rowOverheadBytes + row.Int(0) }
 	for _, id := range ids {
-		s.query(`DELETE FROM callkernel_records WHERE id = ? AND closed_at >= ? RETURNING length(body)`, countRow, int64(id), int64(keyedOffset))
+		var body []byte
+		s.query(`DELETE FROM callkernel_records WHERE id = ? AND closed_at >= ? RETURNING length(body), body`, func(row database.Row) {
+			countRow(row)
+			body = row.Bytes(1)
+		}, int64(id), int64(keyedOffset))
+		if body != nil {
+			s.releaseRedrivesOfDeletedCall(body, now)
+		}
 		s.query(`DELETE FROM callkernel_summaries WHERE id = ? RETURNING length(body)`, countRow, int64(id))
 		s.exec(`DELETE FROM callkernel_payloads WHERE id >= ? AND id < ?`, computeFirstChunkID(id, 0), computeFirstChunkID(id+1, 0))
 	}
@@ -152,7 +159,7 @@ func (s *Store) truncateKeyLog(now base.WallTime) {
 	}
 	s.exec(`INSERT INTO callkernel_keys SELECT key, epoch, call, digest, expires_at FROM callkernel_key_log
 		WHERE id <= ?2 AND (expires_at > ?1 OR `+recordNeedsKey+`)`, int64(now), last.id, int64(packSpanIDs))
-	s.deleteKeyedCalls(`SELECT call FROM callkernel_key_log WHERE id <= ?2 AND expires_at <= ?1 AND NOT `+recordNeedsKey,
+	s.deleteKeyedCalls(now, `SELECT call FROM callkernel_key_log WHERE id <= ?2 AND expires_at <= ?1 AND NOT `+recordNeedsKey,
 		int64(now), last.id, int64(packSpanIDs))
 	s.exec(`DELETE FROM callkernel_key_log WHERE id <= ?`, last.id)
 	s.pruneKeyIndex(last, dueCount)

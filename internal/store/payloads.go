@@ -33,7 +33,7 @@ func (r Reader) ReadPayload(id base.RecordID, slot record.PayloadSlot) (data []b
 		return nil
 	}, firstID, firstID+idsPerPayload)
 	if err == nil && data == nil {
-		err = base.Errorf(base.CodeCorrupt, "payload %d of record %d is missing", slot, id)
+		err = base.Errorf(base.CodeCorrupt, "%w: payload %d of record %d is missing", ErrInconsistent, slot, id)
 	}
 	return data, err
 }

@@ -1,11 +1,16 @@
 package store
 
 import (
+	"errors"
 	"math"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 )
+
+// ErrInconsistent is the cause of an error with CodeCorrupt if intact pages lack a row to which another refers. Every replica has the
+// same rows, so the copy of another would not repair that.
+var ErrInconsistent = errors.New("the kernel's tables are inconsistent")
 
 // FindCall implements record.Storage.
 func (s *Store) FindCall(id base.CallID) (record.CallRecord, error) { return s.reader.FindCall(id) }
@@ -14,7 +19,7 @@ func (s *Store) FindCall(id base.CallID) (record.CallRecord, error) { return s.r
 func (s *Store) LoadCall(id base.RecordID) (record.CallRecord, bool) {
 	call, found, err := s.reader.ReadCall(id)
 	if err == nil && !found {
-		err = base.Errorf(base.CodeCorrupt, "an index refers to the missing call %d", id)
+		err = base.Errorf(base.CodeCorrupt, "%w: an index refers to the missing call %d", ErrInconsistent, id)
 	}
 	return call, s.check(err)
 }

@@ -67,6 +67,11 @@ func (s *Store) ListSteps(run base.RecordID) (steps []record.Step) {
 	return steps
 }
 
+// HasSteps implements record.Storage.
+func (s *Store) HasSteps(run base.RecordID) bool {
+	return s.queryInt(`SELECT EXISTS (SELECT 1 FROM callkernel_steps WHERE run = ?)`, int64(run)) != 0
+}
+
 // ReadLatestSteps returns at most limit steps of a run, in no order. A Do step lacks its value, which can be large.
 func (r Reader) ReadLatestSteps(run base.RecordID, limit int) (steps []record.Step, isTruncated bool, _ error) {
 	if hasSchema, err := r.hasRunsSchema(); err != nil || !hasSchema { // Older formats have no column details.
