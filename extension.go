@@ -23,7 +23,7 @@ func (m *Method[Req, Resp]) buildExtension() any {
 		DecodeResponse: func(payload []byte) (Resp, error) { return decodePayload[Resp](m.options.codec, "response", payload) },
 		RegisterHandler: func(kernel any, defaultConcurrencyLimit int, options any, handler engine.LongHandler) {
 			setDefault := func(policy *protocol.Policy) {
-				policy.ConcurrencyLimit = cmp.Or(policy.ConcurrencyLimit, defaultConcurrencyLimit)
+				policy.ConcurrencyLimit, policy.IsTransactional = cmp.Or(policy.ConcurrencyLimit, defaultConcurrencyLimit), true
 			}
 			m.register(kernel.(*Kernel), append([]HandlerOption{setDefault}, options.([]HandlerOption)...), handler == nil, handler)
 		},

@@ -52,7 +52,7 @@ func TestOwnHTTPSPageAdmitsTokenAndOperatorCertificate(t *testing.T) {
 		b.clickLabel(id.String())
 		b.clickLabel("Cancel call")
 		b.clickLabel("Confirm cancel")
-		b.waitForText("finished without an effect")
+		b.waitForText("the call was stopped before its handler committed")
 	}
 	t.Run("token", func(t *testing.T) {
 		b := d.startTrustingBrowser(t, origin, "")

@@ -72,7 +72,7 @@ func TestShowListsChildrenOfFinishedCall(t *testing.T) {
 	trace := decodeOutput[adminapi.Trace](d, 0, "calls", "show", id.String())
 	require.Len(t, trace.Children, 2)
 	assert.Equal(t, "finished, with its effect committed once", trace.Children[0].Diagnosis)
-	assert.Equal(t, "finished without an effect: declined: the card has expired", trace.Children[1].Diagnosis)
+	assert.Equal(t, "failed, and no step has left an effect: declined: the card has expired", trace.Children[1].Diagnosis)
 }
 
 func TestCallIsUnknownOnlyIfEveryInstanceAnswers(t *testing.T) {

@@ -32,6 +32,8 @@ type Tx struct {
 	// isUpdate says that the caller of Update continues after the commit, unlike a handler or hook that the transaction ends.
 	isUpdate bool
 	ended    atomic.Bool
+	// callingAttempt is set if the long handler of that attempt makes a call outside steps in this transaction.
+	callingAttempt *protocol.Attempt
 	// callCount and callBytes sum the calls, signals and timers of the function.
 	callCount, callBytes int
 	// deferredOutcomes are those that the snapshot of a View may lack.
@@ -157,7 +159,9 @@ func (e *Engine) runTx(ctx context.Context, tx *Tx, fn TxFunc) (err error) {
 	}
 	switch {
 	case err == nil:
-		e.machine.ApplyDraft(tx.draft)
+		if e.machine.ApplyDraft(tx.draft); tx.callingAttempt != nil {
+			e.machine.SaveUnsavedWork(tx.callingAttempt)
+		}
 		e.hasUncommittedFunction = true
 	case functionErr != nil && database.IsAbortedByFunction(err):
 		return functionErr // The function has seen the rollback, and decides whether it is permanent.
@@ -241,7 +245,7 @@ func (tx *Tx) reserveMessage(payloadBytes int) error {
 
 // Call adds a call or timer to the transaction.
 func (tx *Tx) Call(ctx context.Context, request *protocol.CallRequest) (base.CallID, error) {
-	NoteUnsavedWork(&tx.context)
+	tx.noteUnsavedWork()
 	if err := tx.reserveMessage(len(request.Payload)); err != nil {
 		return base.CallID{}, err
 	}

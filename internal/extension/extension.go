@@ -17,7 +17,7 @@ type Method[Req, Resp any] struct {
 	DecodeRequest  func(payload []byte) (Req, error)
 	EncodeResponse func(response Resp, handlerErr error) ([]byte, error)
 	DecodeResponse func(payload []byte) (Resp, error)
-	// RegisterHandler takes a *callkernel.Kernel and a []callkernel.HandlerOption.
+	// RegisterHandler takes a *callkernel.Kernel and a []callkernel.HandlerOption. handler must have no effect unless its run is done.
 	RegisterHandler    func(kernel any, defaultConcurrencyLimit int, options any, handler engine.LongHandler)
 	RegisterResultHook func(kernel any, hook engine.ResultHook)
 }

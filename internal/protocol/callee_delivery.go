@@ -133,6 +133,7 @@ func (m *Machine) sendStatus(r *run, s *session) {
 	} else {
 		status.AckNow, status.CallerEpoch = r.announced, s.getCallerEpoch()
 		status.HasNoEffect, status.FirstLostSignal = r.HasNoEffect, r.getFirstLostSignal()
+		status.RecordsStarts = r.HasNoEffect && r.RecordsStarts && s.hasVersion7()
 		m.send(s, status)
 	}
 	timeout := m.getResendTimeout(s, r.resendCount, r.Response.Size())

@@ -258,7 +258,7 @@ func (m *Machine) applyStatus(s *session, c *call, status *wire.Status) {
 func (m *Machine) copyStatus(c *call, status *wire.Status) {
 	m.editCall(c)
 	c.RunID, c.RunCounter, c.Attempt, c.Progress = status.RunID, status.Counter, status.Attempt, status.Progress
-	c.HasNoEffect = status.HasNoEffect
+	c.HasNoEffect, c.RecordsStarts = status.HasNoEffect, status.RecordsStarts && m.hasFormat(record.Format9)
 	if status.State.IsFinal() {
 		c.noteKeptSignals(status)
 	}

@@ -83,7 +83,7 @@ func (m *Machine) reportToParent(child *call) {
 	parentID := child.GetOptions().Parent
 	switch {
 	case parentID == 0: // The call is not a child.
-	case child.ParentState == 0 && isRefusedRedrive(&child.CallRecord):
+	case child.ParentState == 0 && child.IsRefusedRedrive():
 		m.failParentOfRefusedChild(child)
 	case child.ParentState == 0:
 		parent := m.findWaitingParent(parentID, child.ID.Counter)

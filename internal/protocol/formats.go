@@ -21,6 +21,11 @@ func (s *session) hasVersion6() bool {
 	return min(s.offeredVersion, s.hello.MaxVersion) >= wire.Version6
 }
 
+// hasVersion7 is hasVersion6 for wire.Version7.
+func (s *session) hasVersion7() bool {
+	return min(s.offeredVersion, s.hello.MaxVersion) >= wire.Version7
+}
+
 // updateOfferedVersion derives the wire format version of new sessions from the committed database format. The version of a
 // session never changes, so it closes those that have offered an earlier one. Only Release may call it.
 func (m *Machine) updateOfferedVersion() {

@@ -11,16 +11,12 @@ import (
 // fallback. It therefore fails in the transaction that ends the child, before any wait or read can return the refusal. No failure of
 // the child is saved, so the next re-drive repeats it.
 
-func isRefusedRedrive(child *record.CallRecord) bool {
-	return child.Error != nil && child.Error.Code == base.CodeRedriveRefused && !child.GetOptions().Redrives.IsZero()
-}
-
 // CheckChildRefusal returns the permanent error of a parent whose step stepName has made child, if that is a refused re-drive.
 func CheckChildRefusal(child *record.CallRecord, stepName string) error {
-	if !isRefusedRedrive(child) {
+	if !child.IsRefusedRedrive() {
 		return nil
 	}
-	return base.MarkPermanent(base.Errorf(base.CodeRedriveRefused,
+	return base.MarkPermanent(base.Errorf(child.Error.Code,
 		"the re-drive %s of the child step %q was refused: %s", child.ID, stepName, child.Error.Message))
 }
 

@@ -61,7 +61,7 @@ func (m *Machine) GetRunActivities(ids []base.CallID) map[base.CallID]base.RunAc
 func (m *Machine) SaveStep(a *Attempt, step record.Step) {
 	r := a.run
 	m.editRun(r)
-	r.HasSteps, step.Epoch = true, m.position.Epoch
+	r.HasSteps, step.Epoch, step.CommitOrder = true, m.position.Epoch, m.getCommitOrder()
 	a.RecordStep(m.getSteps(r), &r.RunRecord, step, m.now.Wall)
 }
 

@@ -143,6 +143,9 @@ type CallRecord struct {
 	Error *base.Error
 	// HasNoEffect is that of the final status. It needs Format7.
 	HasNoEffect bool
+	// RecordsStarts is that of the final status. FinishOrder is Step.CommitOrder for the end of a child that is not done. Both need Format9.
+	RecordsStarts bool
+	FinishOrder   base.RecordID
 
 	// ParentState is the final state of the parent run, StateInDoubt if that of an abandoned one is unknown, or 0. A
 	// parent with RunRecord.IsResumable counts as failed.

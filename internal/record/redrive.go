@@ -23,6 +23,8 @@ type FailedRun struct {
 	IsAbortPending, IsAborted bool
 	// CancelDisabled says that the run had passed its point of no return. It needs Format7.
 	CancelDisabled bool
+	// RecordsStarts is that of the run.
+	RecordsStarts bool
 	// Incarnation is that of the database in which the run began and failed, or 0 if it is unknown. It needs Format7.
 	Incarnation base.Incarnation
 }
@@ -81,7 +83,13 @@ func (c *CallRecord) MayHaveEffect() bool {
 		return !c.IsCompensated
 	}
 	mayHaveStarted := c.Attempt > 0 || !c.GetOptions().Origin.IsZero() || c.Error != nil && c.Error.Code == base.CodeResolved
-	return mayHaveStarted && !c.HasNoEffect
+	return mayHaveStarted && (!c.HasNoEffect || MayHideStep(c.RecordsStarts, c.Error))
+}
+
+// IsRefusedRedrive reports whether the call is a re-drive that was refused, or terminated before its handler started.
+func (c *CallRecord) IsRefusedRedrive() bool {
+	return c.Error != nil && !c.GetOptions().Redrives.IsZero() &&
+		(c.Error.Code == base.CodeRedriveRefused || c.Error.Code == base.CodeTerminated && c.Attempt == 0)
 }
 
 // IsFailure reports whether the call has failed, or its deadline has cancelled work that is still owed: a compensation, or a re-drive

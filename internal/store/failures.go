@@ -177,7 +177,7 @@ func codeFailedRun(c *binenc.Coder, run *record.FailedRun) {
 	c.CallID(&run.CallID)
 	c.CallID(&run.ExternalKey)
 	c.OptionalError(&run.Error)
-	c.Flags(&run.IsAbortPending, &run.IsAborted, &run.CancelDisabled)
+	c.Flags(&run.IsAbortPending, &run.IsAborted, &run.CancelDisabled, &run.RecordsStarts)
 	if hasTrailingField(c, run.Incarnation != 0) {
 		binenc.Fixed64(c, &run.Incarnation)
 	}

@@ -33,6 +33,9 @@ func codeStepDetails(c *binenc.Coder, step *record.Step) {
 		binenc.Uint(c, &step.Sequence)
 		binenc.Uint(c, &step.FirstSequence)
 		c.Flags(&step.MustReplay, &step.IsDeferred, &step.IsOnErrorPath, &step.IsOnReplayedPath)
+		if hasTrailingField(c, step.CommitOrder != 0) {
+			binenc.Uint(c, &step.CommitOrder)
+		}
 	}
 }
 

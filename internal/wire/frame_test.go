@@ -98,6 +98,9 @@ func newSampleFrame() Frame {
 			&PermitGrant{Limit: "provider", LinkID: 7, Number: 4, Count: 5, ExpiresAt: 17},
 			&ShareQuery{Limit: "provider", Nonce: 5, Fingerprint: 6},
 			&ShareReport{Limit: "provider", Nonce: 5, HasChanged: true},
+			&Status{Sequence: 9, CallID: id, RunID: 40, Counter: 3, State: base.StateFailed, HasNoEffect: true, RecordsStarts: true},
+			&EffectQuery{CallID: id, Origin: base.CallID{Epoch: 7, Counter: 8}},
+			&EffectReport{CallID: id, State: EffectUndone},
 		},
 	}
 }

@@ -163,6 +163,10 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(SignalBatch)
 	case kindSignalAck:
 		return new(SignalAck)
+	case kindEffectQuery:
+		return new(EffectQuery)
+	case kindEffectReport:
+		return new(EffectReport)
 	case kindPermitDemand:
 		return new(PermitDemand)
 	case kindPermitGrant:
@@ -286,7 +290,7 @@ func (m *Status) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Int(&c, &m.Attempt)
 	binenc.Uint(&c, &m.CancelNumber)
 	hasLostSignal, hasCallerEpoch := m.FirstLostSignal != 0, m.CallerEpoch != 0
-	c.Flags(&m.Rejected, &m.HasNoEffect, &hasLostSignal, &hasCallerEpoch)
+	c.Flags(&m.Rejected, &m.HasNoEffect, &hasLostSignal, &hasCallerEpoch, &m.RecordsStarts)
 	if hasLostSignal {
 		binenc.Uint(&c, &m.FirstLostSignal)
 	}

@@ -170,6 +170,8 @@ type Status struct {
 	Rejected bool
 	// HasNoEffect says that no step of the failed or cancelled run has left an effect.
 	HasNoEffect bool
+	// RecordsStarts says that HasNoEffect also covers a step that has not returned. It needs Version7.
+	RecordsStarts bool
 	// FirstLostSignal is the number of the first signal that the failed or cancelled run leaves to no re-drive.
 	FirstLostSignal uint64
 	// CallerEpoch is the receiver's latest epoch that the sender has committed. It is 0 before Version6.

@@ -67,6 +67,9 @@ func (r *Recorder) RecordStep(steps Steps, run *record.RunRecord, step record.St
 			step.Epoch, step.Build = stored.Epoch, stored.Build
 		}
 	}
+	if step.Kind == record.ValueStep {
+		steps.storage.DeleteStep(steps.runID, record.GetStartedKey(step.Name))
+	}
 	steps.saveStep(step)
 }
 

@@ -3,6 +3,7 @@ package workflow
 import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // Calls is what the planning of a re-drive asks about the children and compensations of the failed run.
@@ -14,13 +15,45 @@ type Calls interface {
 	FindSubmittedCompensation(undoneID base.CallID, ids []base.CallID) (base.CallID, base.State)
 	// LacksFailedSteps reports whether the callee of child keeps no steps of failed runs.
 	LacksFailedSteps(child *record.CallRecord) bool
+	// QueryEffect returns what the callee of the failed or cancelled child has reported, and asks it again.
+	QueryEffect(child *record.CallRecord) wire.EffectState
 	// TraceCompensations is called if the compensations of the call failedID, or the children in its steps, are not settled.
 	TraceCompensations(failedID base.CallID, steps []record.Step)
+}
+
+// failedSteps is a failed run whose hooks and compensations have ended.
+type failedSteps struct {
+	run   record.FailedRun
+	steps []record.Step
+	// children has the call of each ChildStep and each Step.FailedChild.
+	children map[base.CallID]*record.CallRecord
 }
 
 // PlanReuse decides what redrive inherits from failed, whose steps are s. It returns a permanent error if the re-drive cannot run
 // safely, and another if it has to wait.
 func (s Steps) PlanReuse(calls Calls, failed record.FailedRun, redrive *record.RunRedrive) (*StepReuse, error) {
+	settled, err := s.readSettledSteps(calls, failed)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := settled.planWithReports(calls, failed.CallID != redrive.Origin)
+	if plan == nil {
+		return nil, err
+	}
+	for index := range plan.steps {
+		step := &plan.steps[index]
+		if child := plan.children[step.GetChild()]; child != nil && plan.mayRedriveChild(step) && calls.LacksFailedSteps(child) {
+			return nil, NewRefusal("the callee of the child call %s has a release that keeps no steps of failed runs", child.ID)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return plan, s.reportTerminatedChildren(plan)
+}
+
+// readSettledSteps returns the steps s of failed, or the error of PlanReuse.
+func (s Steps) readSettledSteps(calls Calls, failed record.FailedRun) (*failedSteps, error) {
 	if failed.IsAbortPending {
 		return nil, base.Errorf(base.CodeSuspended, "the re-drive waits for the OnAbort hook of call %s", failed.CallID)
 	}
@@ -38,14 +71,10 @@ func (s Steps) PlanReuse(calls Calls, failed record.FailedRun, redrive *record.R
 	if err := checkSubmittedCompensations(calls, failed.CallID, steps); err != nil {
 		return nil, err
 	}
-	plan := newStepReuse(failed, steps, children)
-	for index := range steps {
-		step := &steps[index]
-		if child := children[step.GetChild()]; child != nil && plan.mayRedriveChild(step) && calls.LacksFailedSteps(child) {
-			return nil, NewRefusal("the callee of the child call %s has a release that keeps no steps of failed runs", child.ID)
-		}
+	if record.MayHideStep(failed.RecordsStarts, failed.Error) {
+		steps = append(steps, record.Step{StepKey: record.UnrecordedStepKey, Sequence: findLastSequence(steps) + 1})
 	}
-	return plan, plan.checkPrefix(failed.CallID != redrive.Origin)
+	return &failedSteps{failed, steps, children}, nil
 }
 
 // InheritSteps gives the run of s the steps that plan reuses, and the tokens of their callbacks.

@@ -11,12 +11,16 @@ import (
 
 var cardKey = record.StepKey{Kind: record.ChildStep, Name: "card"}
 
+func newTestPlan(failed record.FailedRun, steps []record.Step, children map[base.CallID]*record.CallRecord) *StepReuse {
+	return (&failedSteps{failed, steps, children}).newPlan(nil)
+}
+
 // planFallbackStepReuse describes a run without sequence numbers or step times, whose child "card" failed before a step of fallbackKind.
 func planFallbackStepReuse(fallbackKind record.StepKind) *StepReuse {
 	card := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateFailed, CreatedAt: 10, FinishedAt: 20}
 	card.Error = &base.Error{Message: "declined"}
 	invoice := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 2}, State: base.StateDone, CreatedAt: 30, FinishedAt: 40}
-	return newStepReuse(record.FailedRun{}, []record.Step{
+	return newTestPlan(record.FailedRun{}, []record.Step{
 		{StepKey: cardKey, Value: []byte(card.ID.String())},
 		{StepKey: record.StepKey{Kind: fallbackKind, Name: "invoice"}, Value: []byte(invoice.ID.String())},
 	}, map[base.CallID]*record.CallRecord{card.ID: card, invoice.ID: invoice})
@@ -33,7 +37,7 @@ func TestStepReuseOfEarlierFormatRepeatsFailureThatOnlyEarlierChildPrecedes(t *t
 	hold := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateDone, CreatedAt: 10, FinishedAt: 20}
 	card := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 2}, State: base.StateFailed, CreatedAt: 30, FinishedAt: 40}
 	card.Error = &base.Error{Message: "declined"}
-	plan := newStepReuse(record.FailedRun{Error: &base.Error{Message: "mailbox is full"}}, []record.Step{
+	plan := newTestPlan(record.FailedRun{Error: &base.Error{Message: "mailbox is full"}}, []record.Step{
 		{StepKey: record.StepKey{Kind: record.ChildStep, Name: "hold"}, Value: []byte(hold.ID.String())},
 		{StepKey: cardKey, Value: []byte(card.ID.String())},
 	}, map[base.CallID]*record.CallRecord{hold.ID: hold, card.ID: card})
@@ -48,7 +52,7 @@ func TestStepReuseOfEarlierFormatIsNotRepeatedWhileEffectStands(t *testing.T) {
 
 func TestStepReuseIsRefusedIfEarlierReleaseHasRepeatedStepBeforeEffect(t *testing.T) {
 	hold := &record.CallRecord{ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateDone, IsCompensated: true}
-	plan := newStepReuse(record.FailedRun{}, []record.Step{
+	plan := newTestPlan(record.FailedRun{}, []record.Step{
 		{StepKey: record.StepKey{Kind: record.ValueStep, Name: "confirm"}, Sequence: 2, MustReplay: true},
 		{StepKey: record.StepKey{Kind: record.ChildStep, Name: "hold"}, Value: []byte(hold.ID.String()), Sequence: 4},
 	}, map[base.CallID]*record.CallRecord{hold.ID: hold})

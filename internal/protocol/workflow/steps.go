@@ -20,6 +20,7 @@ type Storage interface {
 	ListSteps(run base.RecordID) []record.Step
 	LoadStep(run base.RecordID, key record.StepKey) (record.Step, bool)
 	SaveStep(run base.RecordID, step record.Step)
+	DeleteStep(run base.RecordID, key record.StepKey)
 	FindSignal(owner base.RecordID, name string) (record.Signal, bool)
 	DeleteSignal(owner base.RecordID, number uint64)
 	LoadKey(key string) (record.KeyRecord, bool)

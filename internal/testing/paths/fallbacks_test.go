@@ -84,15 +84,19 @@ func (i *interpreter) decideAbandon(ctx context.Context, current node, child *ca
 }
 
 // executeValueStep runs a Do whose outside effect is idempotent, and which can be interrupted after that effect.
+// Its key at the provider is its step name. The release that declares a rename knows both keys.
 func (i *interpreter) executeValueStep(ctx context.Context, current node, checkFailure func(node) error) error {
-	_, err := callkernel.Do(ctx, i.run, i.getStepName(current.Name), func(ctx context.Context) (bool, error) {
-		if i.trial.externalEffects[current.Name] == 0 { // A provider answers a repeated key with its first result.
+	name := i.getStepName(current.Name)
+	_, err := callkernel.Do(ctx, i.run, name, func(ctx context.Context) (bool, error) {
+		// A provider answers a repeated key with its first result.
+		if isRepeated := i.trial.hasProviderKey[name] || i.release == declaredRelease && i.trial.hasProviderKey[current.Name]; !isRepeated {
 			if err := checkFailure(current); err != nil {
 				return false, err
 			}
+			i.trial.hasProviderKey[name] = true
+			i.trial.externalEffects[current.Name]++
 		}
-		i.trial.externalEffects[current.Name] = 1
-		return true, i.trial.passPoint(ctx)
+		return true, i.passPoint(ctx)
 	})
 	return err
 }
@@ -111,7 +115,7 @@ func (i *interpreter) executeInvisibleFallback(ctx context.Context, current node
 	if current.Variant == 2 {
 		first = node{Kind: valueNode, Name: first.Name, OutageCount: current.OutageCount * math.MaxInt16}
 	}
-	if i.executeNode(ctx, first) != nil {
+	if i.executeNode(ctx, first) != nil && ctx.Err() == nil {
 		i.trial.externalEffects[current.Name+".second"] = 1
 	}
 }
