@@ -12,9 +12,11 @@ import (
 // ArchiveConfig makes the node that runs an instance copy each of its commits to an archive, from which "callkernel restore" writes the state
 // of any time. No call waits for the archive. Give every node of a service the same value. Exactly one of Directory and Store is required.
 //
-// To rotate the key, add a line with the new one to KeyFile on all nodes, and then move it to the top. Keep the old one for
-// Retention and two more days. The nodes do not delete the objects below SERVICE/ID of a service that "callkernel init --replace"
-// has replaced, since they could belong to another deployment.
+// To rotate the key, add a line with the new one to KeyFile on all nodes, and then move it to the top. The nodes read the file in each
+// Interval, and store a base copy with the new key. Keep the old one for Retention and two more days.
+//
+// The nodes do not delete the objects below SERVICE/ID of a service that "callkernel init --replace" has replaced, since they could
+// belong to another deployment.
 type ArchiveConfig struct {
 	// Directory is a path at which all nodes of the service see the same files, such as a network volume. It is created if it does not
 	// exist. Several services can share it.
@@ -24,7 +26,7 @@ type ArchiveConfig struct {
 	// Retention is how far back a state can be restored. Default: 7 days.
 	Retention time.Duration
 	// Interval is how long a commit waits for its upload. An instance with commits writes one object in each. Default: 1 second.
-	// Each node also writes one object in every second interval, even while it is idle.
+	// Each node also writes one object in every second interval, and lists a prefix in every tenth, even while it is idle.
 	Interval time.Duration
 	// KeyFile has keys from "openssl rand -hex 32", one on each line. The first encrypts, and each decrypts. Default: no encryption.
 	KeyFile string
@@ -59,7 +61,7 @@ func (c *ArchiveConfig) buildOptions() (*node.ArchiveOptions, error) {
 	if c.Store == nil {
 		options.Store, storeErr = archive.NewDirectoryStore(c.Directory)
 	}
-	options.Keys, keysErr = archive.LoadKeys(c.KeyFile)
+	options.KeyFile, keysErr = archive.OpenKeyFile(c.KeyFile)
 	return options, errors.Join(storeErr, keysErr)
 }
 

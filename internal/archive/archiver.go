@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -18,14 +19,23 @@ const (
 	markIntervalCount = 2
 	// flushTimeout bounds the last upload of an instance that has stopped, and the wait of Close.
 	flushTimeout = 3 * time.Second
+	// maxPollInterval bounds Limits.Interval for the checks of the node's configuration.
+	maxPollInterval = 5 * time.Second
 )
 
 // Options configures an Archiver.
 type Options struct {
 	Store Store
-	Keys  Keys
+	// KeyFile is nil without encryption.
+	KeyFile *KeyFile
 	// Node and Service name the writer.
 	Node, Service string
+	ProcessID     uint64
+	// GetServiceID returns the id in the service's lock, or "" without one.
+	GetServiceID func() string
+	// ListOtherProcesses returns the responding ones of the service that have reported Archiver.HasStoredRecord. Notify follows a change of that.
+	ListOtherProcesses func() []Process
+	Notify             func()
 	// ListInstances returns the sorted names of the service's instances.
 	ListInstances func() []string
 	Scheduler     base.Scheduler
@@ -42,7 +52,8 @@ type Archiver struct {
 	lifetime                context.Context
 	endLifetime             context.CancelFunc
 	// signal wakes the task that writes the marks, which notifies ended after its last write.
-	signal, ended base.Signal
+	signal, ended   base.Signal
+	hasStoredRecord atomic.Bool
 
 	// mutex guards the remaining fields, and those that Shipper names. It is never held during I/O.
 	mutex  sync.Mutex
@@ -59,7 +70,20 @@ type Archiver struct {
 	// nextPartAt is the monotonic time from which Limits.BaseBytesPerSecond allows another read.
 	nextPartAt time.Duration
 	totals     base.NodeArchiveStats
+	// problems concern each instance of the node.
+	problems [nodeActivityCount]error
 }
+
+// nodeActivity is a kind of an Archiver's own work, whose failures are reported separately.
+type nodeActivity int
+
+const (
+	sharingStore nodeActivity = iota
+	reloadingKeys
+	writingMarks
+	checkingProcesses
+	nodeActivityCount
+)
 
 // instanceState outlasts the Shippers of an instance.
 type instanceState struct {
@@ -72,16 +96,20 @@ type instanceState struct {
 	latestGapAt base.WallTime
 }
 
-// NewArchiver sends no request before the first StartShipper. Close must follow.
+// NewArchiver sends no request before the service has a lock. Close must follow.
 func NewArchiver(options Options) *Archiver {
 	scheduler := options.Scheduler
 	a := &Archiver{
-		options: options, client: &client{store: options.Store, keys: options.Keys, scheduler: scheduler},
+		options: options, client: &client{store: options.Store, keyFile: options.KeyFile, scheduler: scheduler},
 		segmentSlots: semaphore{scheduler: scheduler, freeCount: segmentSlotCount}, baseSlots: semaphore{scheduler: scheduler, freeCount: baseSlotCount},
 		signal: scheduler.NewSignal(), ended: scheduler.NewSignal(), random: rand.New(options.Random), instances: map[string]*instanceState{},
 	}
 	a.lifetime, a.endLifetime = context.WithCancel(context.Background())
 	scheduler.Go(a.runMarkWriter)
+	scheduler.Go(a.runProcessMonitor)
+	if options.KeyFile != nil {
+		scheduler.Go(a.runKeyReloader)
+	}
 	return a
 }
 
@@ -98,6 +126,22 @@ func (a *Archiver) GetStats() base.NodeArchiveStats {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.totals
+}
+
+// reportResult logs when kind begins to fail.
+func (a *Archiver) reportResult(kind nodeActivity, err error) {
+	if a.lifetime.Err() != nil {
+		return
+	}
+	var previous error
+	a.update(func() {
+		if previous, a.problems[kind] = a.problems[kind], err; err != nil && (kind == writingMarks || kind == checkingProcesses) {
+			a.totals.Errors++
+		}
+	})
+	if err != nil && previous == nil {
+		a.options.Logger.Warn("the archive has a problem", "error", err)
+	}
 }
 
 func (a *Archiver) update(change func()) {

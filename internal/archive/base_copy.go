@@ -62,7 +62,7 @@ func (s *Shipper) getBaseAge() (age time.Duration, isExpired bool) {
 }
 
 func (s *Shipper) isMarkerDue() bool {
-	if s.source.CommitMarker == nil || s.chain.base == nil || s.running.Err() != nil {
+	if !s.source.ErasesContent || s.chain.base == nil || s.running.Err() != nil {
 		return false
 	}
 	_, isExpired := s.getBaseAge()
@@ -71,8 +71,10 @@ func (s *Shipper) isMarkerDue() bool {
 
 func (s *Shipper) isBaseDue() bool {
 	c, options := s.chain, &s.archiver.options
-	if c.base == nil || c.base.end >= c.completeIndex {
-		return c.base == nil
+	if c.base == nil || c.base.start < c.keyIndex {
+		return true
+	} else if c.base.end >= c.completeIndex {
+		return false
 	}
 	age, isExpired := s.getBaseAge()
 	if isExpired {
@@ -86,13 +88,13 @@ func (s *Shipper) isBaseDue() bool {
 }
 
 func (s *Shipper) startBase() {
-	a, origin := s.archiver, s.chain.origin
+	a, minStart := s.archiver, max(s.chain.origin, s.chain.keyIndex)
 	ctx, cancel := context.WithCancel(s.running)
 	pending := &pendingBase{cancel: cancel, name: baseName{history: s.chain.history}}
 	s.chain.pending = pending
 	a.update(func() { pending.name.copyID = a.random.Uint64() })
 	a.options.Scheduler.Go(func() {
-		err := a.baseSlots.runWithSlot(ctx, func() error { return s.writePages(ctx, pending, origin) })
+		err := a.baseSlots.runWithSlot(ctx, func() error { return s.writePages(ctx, pending, minStart) })
 		a.update(func() { pending.isDone, pending.err = true, err })
 		if err == nil {
 			s.signal.Notify()
@@ -102,15 +104,12 @@ func (s *Shipper) startBase() {
 	})
 }
 
-// writePages repeats each failed write until ctx ends. It returns replication.ErrTrimmed while the database file precedes origin.
-func (s *Shipper) writePages(ctx context.Context, pending *pendingBase, origin uint64) error {
+// writePages repeats each failed write until ctx ends. It returns replication.ErrTrimmed while the database file precedes minStart.
+func (s *Shipper) writePages(ctx context.Context, pending *pendingBase, minStart uint64) error {
 	a, cursor := s.archiver, s.source.Cursor
-	file, err := cursor.ReadPages(nil, 0)
+	file, err := cursor.AdvanceFile(minStart)
 	if err != nil {
 		return err
-	}
-	if file.Version.Index < origin {
-		return replication.ErrTrimmed
 	}
 	pending.name.start = file.Version.Index
 	pending.manifest = manifest{checksum: file.Version.Checksum, size: file.Size, partBytes: int64(a.options.Limits.PartBytes)}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/binenc"
@@ -20,6 +21,15 @@ type chainState struct {
 	replayBytes int64
 	// generation is that of the instance's incarnation.
 	generation uint16
+
+	// The remaining fields are zero in the segments of release 6209476b.
+
+	// term is that of the latest commit, and takeover precedes the first commit of that term. It is zero once a discontinuity has followed.
+	term     uint64
+	takeover discontinuity
+	// keyID identifies the key of all segments of the chain that end at keyIndex or later. It is zero without encryption.
+	keyID    [keyIDBytes]byte
+	keyIndex uint64
 }
 
 // segment is the content of an object with a segmentName.
@@ -46,6 +56,15 @@ func (s *segment) codeFields(c *binenc.Coder) {
 		binenc.Uint(c, &commit.Span)
 		c.Bytes(&commit.Changes)
 	})
+	if c.IsDecoding() && len(c.Buffer()) == 0 {
+		return
+	}
+	binenc.Uint(c, &s.term)
+	binenc.Uint(c, &s.takeover.index)
+	binenc.Fixed64(c, &s.takeover.before)
+	binenc.Fixed64(c, &s.takeover.after)
+	c.Array(s.keyID[:])
+	binenc.Uint(c, &s.keyIndex)
 }
 
 // manifest is the content of an object with a baseName.
@@ -82,6 +101,8 @@ type nodeMarks struct {
 	// instances are all those of the service.
 	instances []string
 	marks     []mark
+	// modifiedAt is that of the listed Object, and is not encoded.
+	modifiedAt time.Time
 }
 
 func (n *nodeMarks) codeFields(c *binenc.Coder) {

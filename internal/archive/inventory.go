@@ -42,6 +42,8 @@ type inventoryBuilder struct {
 	// unverified are listed objects that wait to be read together.
 	unverified []Object
 	problems   []problem
+	// spans are those of the history that is being added.
+	spans []timeSpan
 }
 
 // problem concerns the data at an index of a history, as parseDataName returns them.
@@ -59,7 +61,12 @@ func (r *Reader) BuildInventory(ctx context.Context, instance string, noteVerifi
 	if err != nil {
 		return s.Inventory, err
 	}
+	discontinuities, err := s.client.listDiscontinuities(ctx)
+	if err != nil {
+		return s.Inventory, err
+	}
 	for len(bases) > 0 {
+		s.spans = splitIntoSpans(bases[0], discontinuities[bases[0].history])
 		count := 1
 		for count < len(bases) && bases[count].history == bases[0].history {
 			count++
@@ -155,10 +162,21 @@ func (s *inventoryBuilder) addPeriod(run segmentName, bases []baseName) {
 	if len(bases) == 0 {
 		return
 	}
-	idleMark := s.reader.findMark(s.Instance, func(m mark) bool { return m.history == run.history && m.index <= run.last })
-	s.Periods = append(s.Periods, Period{
-		From: bases[0].time.Time(), Until: max(run.time, bases[0].time, idleMark.time).Time(), History: run.history.ordinal, Bases: len(bases),
-	})
+	for index, span := range s.spans {
+		if span.end < bases[0].end || span.start >= run.last {
+			continue
+		}
+		if span.start < bases[0].end {
+			span.from = max(span.from, bases[0].time)
+		}
+		if span.end > run.last {
+			span.until = min(span.until, s.reader.findEndTime(s.Instance, run, bases[len(bases)-1]))
+		}
+		baseCount := len(slices.DeleteFunc(slices.Clone(bases), func(b baseName) bool { return b.end <= span.start || b.end > span.end }))
+		for _, part := range subtractSpans(span, slices.Delete(slices.Clone(s.spans), index, index+1)) {
+			s.Periods = append(s.Periods, Period{From: part.from.Time(), Until: part.until.Time(), History: run.history.ordinal, Bases: baseCount})
+		}
+	}
 }
 
 func (s *inventoryBuilder) addObject(ctx context.Context, object Object) error {

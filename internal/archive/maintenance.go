@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -11,8 +10,6 @@ import (
 
 // maxMaintenanceInterval is the period of runMaintenance, unless a quarter of Limits.Retention is less.
 const maxMaintenanceInterval = 10 * time.Minute
-
-var errOtherWriter = errors.New("another deployment with the same lock writes to the archive; give it another archive, or ArchiveConfig.ReadOnly")
 
 // maintenanceResult has the bases that were stored while the Shipper's chain had knownBase.
 type maintenanceResult struct {
@@ -34,7 +31,7 @@ func (s *Shipper) superviseMaintenance() {
 	var isDue bool
 	a.update(func() {
 		result, s.maintenance = s.maintenance, nil
-		isDue = !s.isMaintaining && a.getTime() >= s.maintenanceAt
+		isDue = !s.isMaintaining && !s.isRefused && a.getTime() >= s.maintenanceAt
 		s.isMaintaining = s.isMaintaining || isDue
 	})
 	if result != nil && s.chain != nil && s.chain.base != nil && s.chain.base == result.knownBase {
@@ -58,7 +55,7 @@ func (s *Shipper) checkBases(bases []baseName, damage error) {
 	switch {
 	case damage != nil:
 		s.logger.Warn("the archive has lost objects of the instance's base copy, so another follows", "error", damage)
-		s.hasLostEntries = true
+		s.hasLostEntries, s.minOrdinal = true, s.chain.history.ordinal
 	case bases[len(bases)-1].history == s.chain.history:
 		return
 	}
@@ -102,7 +99,7 @@ func (c instanceClient) checkBase(ctx context.Context, b baseName, listedBases [
 	if err := c.checkParts(ctx, b, func(Object) error { return nil }); err != nil {
 		return err
 	}
-	_, err := c.findPath(ctx, b, b.time)
+	_, err := c.findPath(ctx, b, selection{at: b.time, span: timeSpan{end: b.end}})
 	return err
 }
 
@@ -112,7 +109,7 @@ func (s *Shipper) pruneMarks(ctx context.Context) (cutoff base.WallTime, _ error
 	options := &s.archiver.options
 	var objects []Object
 	var latest base.WallTime
-	for object, err := range s.client.listObjects(ctx, formatServicePrefix(options.Service, s.source.ServiceID)+marksDirectory, "") {
+	for object, err := range s.client.listObjects(ctx, s.servicePrefix+marksDirectory, "") {
 		if err != nil {
 			return 0, err
 		}
@@ -158,6 +155,9 @@ func (c instanceClient) pruneHistories(ctx context.Context, bases []baseName, ch
 		if kept.history == first.history {
 			first.start = min(first.start, kept.start)
 		}
+	}
+	if err := c.deleteDiscontinuitiesBefore(ctx, first); err != nil {
+		return err
 	}
 	// The earlier histories precede the log of this one, which precedes its pages.
 	if err := c.deleteDataBefore(ctx, c.prefix, first); err != nil {

@@ -5,23 +5,41 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/replication"
 )
 
 // Only a mark shows that an instance was idle between the last commit of a chain and its end. So a node keeps the last mark of each chain for
 // Limits.Retention, across its restarts too.
 
-// updateMark follows a pass that has archived the commits until now. A leader that is not current may lack some.
-func (s *Shipper) updateMark(now base.WallTime, isCurrent bool) {
-	a, c, state := s.archiver, s.chain, s.state
+// superviseMark follows a pass that has archived the commits which this node knew at now. The mark gets that time only if a majority
+// confirms afterwards that no successor has committed, and only from the clock that has timed the latest commit.
+func (s *Shipper) superviseMark(now base.Instant, isLeader bool) {
+	c := s.chain
 	if c.base == nil {
 		return
 	}
-	if !isCurrent {
+	ctx, cancel := base.WithTimeout(s.running, s.archiver.options.Scheduler, confirmationTimeout)
+	defer cancel()
+	isProven := isLeader && s.source.Cursor.Confirm(ctx) == nil
+	hasSameClock := c.clock.isContinuedBy(replication.GetClockOffset(now))
+	if isProven && (!hasSameClock || c.keyID != s.client.getEncryptionKeyID()) {
+		_ = s.source.CommitMarker(s.running) // Its segment records the change. The next pass repeats it after an error.
+	}
+	if isProven = isProven && hasSameClock; isProven {
+		c.clock.idleUntil = now.Wall
+	}
+	s.updateMark(now.Wall, isProven)
+}
+
+// updateMark uses the time of the latest commit instead of now, unless isProven.
+func (s *Shipper) updateMark(now base.WallTime, isProven bool) {
+	a, c, state := s.archiver, s.chain, s.state
+	if !isProven {
 		now = c.time
 	}
 	a.update(func() {
 		previous := state.mark
-		if !isCurrent && previous.history == c.history && previous.index >= c.last {
+		if !isProven && previous.history == c.history && previous.index >= c.last {
 			return
 		}
 		state.mark, state.origin, a.hasNewMarks = mark{instance: s.source.Instance, history: c.history, index: c.last, time: now}, c.origin, true
@@ -49,9 +67,10 @@ func (a *Archiver) runMarkWriter() {
 			isLast, prefix = a.isClosing && a.shipperCount == 0, a.servicePrefix
 			isDue, a.hasNewMarks = a.hasNewMarks, false
 		})
-		// The failure is not reported, since no state depends on a mark. Shippers meet the same faults of the store.
-		if isDue && a.writeMarks(prefix) != nil {
-			a.update(func() { a.hasNewMarks, a.totals.Errors = true, a.totals.Errors+1 })
+		if isDue {
+			err := a.writeMarks(prefix)
+			a.reportResult(writingMarks, err)
+			a.update(func() { a.hasNewMarks = a.hasNewMarks || err != nil })
 		}
 	}
 }

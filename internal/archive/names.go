@@ -15,8 +15,10 @@ import (
 // The names of a service's objects begin with SERVICE/ID/. Numbers are hexadecimal and have a fixed width, so names sort by them. Times are
 // Unix nanoseconds, and HISTORY is ORDINAL-LINEAGE.
 //
-//	nodes/NODE                                                     the marks of a node; the only object that is replaced
+//	nodes/NODE                                                     the marks of a node; the only object whose content changes
 //	removed/INSTANCE                                               empty; its age is the time since the service has lacked the instance
+//	processes/NODE-PROCESS                                         empty; shows the other nodes that a process writes to this archive
+//	instances/INSTANCE/times/HISTORY-INDEX-BEFORE-AFTER            empty; a discontinuity of the times of commits
 //	instances/INSTANCE/bases/HISTORY-END-START-TIME-COPY           the manifest of a base
 //	instances/INSTANCE/HISTORY/pages/START-COPY/NUMBER             a part of its pages
 //	instances/INSTANCE/HISTORY/log/LAST-AFTER-TIME-BYTES           a segment. LAST has two slashes, which keep directories small.
@@ -26,6 +28,8 @@ const (
 	marksDirectory     = "nodes/"
 	removedDirectory   = "removed/"
 	instancesDirectory = "instances/"
+	processesDirectory = "processes/"
+	timesDirectory     = "times/"
 	basesDirectory     = "bases/"
 	pagesDirectory     = "pages/"
 	logDirectory       = "log/"

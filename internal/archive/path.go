@@ -22,7 +22,9 @@ type segmentPath struct {
 	generation uint16
 	// hasLaterCommit says that the archive has a commit that follows both lastIndex and the requested time.
 	hasLaterCommit bool
-	// Otherwise nextErr is the damage of the segment that follows, or next is the first one beyond a break. Both may be nil.
+	// isAmbiguous says that a still later segment does not follow the requested time. Release 6209476b stored no discontinuity for that.
+	isAmbiguous bool
+	// Without a later commit, nextErr is the damage of the segment that follows, or next is the first one beyond a break. Both may be nil.
 	nextErr error
 	next    *segmentName
 }
@@ -33,14 +35,15 @@ func (p segmentPath) getEnd() segmentName { return p.segments[len(p.segments)-1]
 // a paused one learns of its last commit long after its successor. So a segment that ends after the time does not end the search.
 type pathSearch struct {
 	base baseName
-	// at is 0 for the end of the archive.
-	at base.WallTime
+	selection
 	// passed has, by their last indexes, the segments that the base reaches and that end by at. farthest is the last of them, or nil.
 	passed   map[uint64]listedSegment
 	farthest *listedSegment
 	// crossing has the segments that continue one of those, and end after at.
 	crossing []listedSegment
 	next     *segmentName
+	// isAmbiguous is that of the segmentPath.
+	isAmbiguous bool
 }
 
 // addSegment takes the segments in order of their ends, and reports whether the search has advanced.
@@ -50,10 +53,11 @@ func (s *pathSearch) addSegment(listed listedSegment) bool {
 	case isKnown:
 	case !continues && listed.after > s.base.start:
 		s.next = cmp.Or(s.next, &listed.segmentName)
-	case s.at != 0 && listed.time > s.at && listed.last >= s.base.end:
+		s.isAmbiguous = s.isAmbiguous || len(s.crossing) > 0 && listed.after >= s.crossing[0].last && !s.excludes(listed.last, listed.time)
+	case s.excludes(listed.last, listed.time) && listed.last >= s.base.end:
 		s.crossing = append(s.crossing, listed)
 	default:
-		s.passed[listed.last], s.farthest, s.next, s.crossing = listed, &listed, nil, nil
+		s.passed[listed.last], s.farthest, s.next, s.crossing, s.isAmbiguous = listed, &listed, nil, nil, false
 		return true
 	}
 	return false
@@ -73,16 +77,16 @@ func (s *pathSearch) tracePath(last listedSegment) []listedSegment {
 // findLastIndex returns the end of the last whole commit in content, or before it, that belongs to the state.
 func (s *pathSearch) findLastIndex(content segment) uint64 {
 	for _, commit := range content.commits {
-		if s.at != 0 && commit.Span.IsFirst() && commit.time > s.at && commit.Index > s.base.end {
+		if commit.Span.IsFirst() && s.excludes(commit.Index, commit.time) && commit.Index > s.base.end {
 			return min(content.completeIndex, commit.Index-1)
 		}
 	}
 	return content.completeIndex
 }
 
-// findPath returns the path from b to the last commit that does not follow at, or as far as the segments reach.
-func (c instanceClient) findPath(ctx context.Context, b baseName, at base.WallTime) (path segmentPath, _ error) {
-	search, skippedCount := pathSearch{base: b, at: at, passed: map[uint64]listedSegment{}}, 0
+// findPath returns the path from b to the last commit that selected includes, or as far as the segments reach.
+func (c instanceClient) findPath(ctx context.Context, b baseName, selected selection) (path segmentPath, _ error) {
+	search, skippedCount := pathSearch{base: b, selection: selected, passed: map[uint64]listedSegment{}}, 0
 	for listed, err := range c.listSegments(ctx, b.history, b.start) {
 		if err != nil {
 			return path, err
@@ -111,7 +115,7 @@ func (c instanceClient) findPath(ctx context.Context, b baseName, at base.WallTi
 		}
 		path.hasLaterCommit = isCrossing
 	}
-	if path.next = search.next; path.segments == nil {
+	if path.next, path.isAmbiguous = search.next, search.isAmbiguous; path.segments == nil {
 		return path, cmp.Or(path.nextErr, error(base.Errorf(base.CodeCorrupt,
 			"the archive is incomplete: the base copy of instance %s from %s lacks the commits of its period", c.instance, formatWallTime(b.time))))
 	}

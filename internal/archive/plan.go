@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +35,7 @@ type Plan struct {
 	Warning string
 
 	target   Target
+	selected selection
 	client   instanceClient
 	base     baseName
 	manifest manifest
@@ -42,6 +46,21 @@ type Plan struct {
 // lost objects.
 func (r *Reader) PlanRestore(ctx context.Context, target Target) (*Plan, error) {
 	c := r.client.selectInstance(r.servicePrefix, target.Instance)
+	discontinuities, err := c.listDiscontinuities(ctx)
+	for err == nil {
+		// A discontinuity is stored before its segment, so a later listing has all those of the segments in the plan.
+		plan, planErr := r.planWithDiscontinuities(ctx, c, target, discontinuities)
+		previous := discontinuities
+		if discontinuities, err = c.listDiscontinuities(ctx); err == nil && maps.EqualFunc(previous, discontinuities, slices.Equal) {
+			return plan, planErr
+		}
+	}
+	return nil, err
+}
+
+func (r *Reader) planWithDiscontinuities(
+	ctx context.Context, c instanceClient, target Target, discontinuities map[history][]discontinuity,
+) (*Plan, error) {
 	bases, err := c.listBases(ctx)
 	if err != nil {
 		return nil, err
@@ -49,21 +68,21 @@ func (r *Reader) PlanRestore(ctx context.Context, target Target) (*Plan, error) 
 	if len(bases) == 0 {
 		return nil, base.Errorf(base.CodeCorrupt, "the archive is incomplete: it has no base copy of instance %s", target.Instance)
 	}
-	at := base.NewWallTime(target.At)
-	candidates := slices.DeleteFunc(slices.Clone(bases), func(b baseName) bool { return at != 0 && b.time > at })
-	if len(candidates) == 0 {
-		return nil, base.Errorf(base.CodeExpired, "the archive of instance %s does not have %s: it begins at %s",
-			target.Instance, FormatTime(target.At), formatWallTime(bases[0].time))
+	selected, latest, timeErr := selectState(target, bases, discontinuities)
+	if latest == nil {
+		return nil, timeErr
 	}
-	latest := candidates[len(candidates)-1]
-	plan, err := c.planFromBase(ctx, target, latest)
+	plan, err := c.planFromBase(ctx, target, selected, *latest)
 	if base.GetCode(err) == base.CodeCorrupt {
-		plan, err = c.planFromEarlierBase(ctx, target, latest, err)
+		plan, err = c.planFromEarlierBase(ctx, target, selected, *latest, err)
 	}
 	if err != nil {
 		return nil, err
 	}
 	err = r.checkCoverage(ctx, plan, bases)
+	if code := base.GetCode(err); err == nil || code == base.CodeExpired {
+		err = cmp.Or(timeErr, err)
+	}
 	if code := base.GetCode(err); code == base.CodeCorrupt || code == base.CodeExpired {
 		if !target.AllowsEarlier {
 			return nil, base.Errorf(code, "%w. To restore the state of %s instead, pass --allow-earlier", errors.Unwrap(err), FormatTime(plan.CompleteUntil))
@@ -74,16 +93,16 @@ func (r *Reader) PlanRestore(ctx context.Context, target Target) (*Plan, error) 
 }
 
 // planFromBase fails with CodeCorrupt if the manifest of b is damaged, or the segments of its period are missing.
-func (c instanceClient) planFromBase(ctx context.Context, target Target, b baseName) (*Plan, error) {
+func (c instanceClient) planFromBase(ctx context.Context, target Target, selected selection, b baseName) (*Plan, error) {
 	loaded, err := c.getManifest(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	path, err := c.findPath(ctx, b, base.NewWallTime(target.At))
+	path, err := c.findPath(ctx, b, selected)
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{Bytes: loaded.size, target: target, client: c, base: b, manifest: loaded, segmentPath: path}
+	plan := &Plan{Bytes: loaded.size, target: target, selected: selected, client: c, base: b, manifest: loaded, segmentPath: path}
 	for _, listed := range path.segments {
 		plan.Bytes += int64(listed.changeBytes)
 	}
@@ -92,7 +111,7 @@ func (c instanceClient) planFromBase(ctx context.Context, target Target, b baseN
 
 // planFromEarlierBase replaces the base damaged, whose error is cause, with the one before it. It returns cause unless the segments lead from
 // that one past damaged, or target allows an earlier state.
-func (c instanceClient) planFromEarlierBase(ctx context.Context, target Target, damaged baseName, cause error) (*Plan, error) {
+func (c instanceClient) planFromEarlierBase(ctx context.Context, target Target, selected selection, damaged baseName, cause error) (*Plan, error) {
 	bases, err := c.listBases(ctx)
 	if err != nil {
 		return nil, err
@@ -101,7 +120,10 @@ func (c instanceClient) planFromEarlierBase(ctx context.Context, target Target, 
 	if index < 1 {
 		return nil, cause
 	}
-	plan, err := c.planFromBase(ctx, target, bases[index-1])
+	if bases[index-1].history != damaged.history {
+		selected.span = timeSpan{end: math.MaxUint64}
+	}
+	plan, err := c.planFromBase(ctx, target, selected, bases[index-1])
 	if err != nil || !target.AllowsEarlier && (plan.base.history != damaged.history || plan.lastIndex < damaged.end) {
 		return nil, cause
 	}
@@ -110,12 +132,18 @@ func (c instanceClient) planFromEarlierBase(ctx context.Context, target Target, 
 
 // checkCoverage sets plan.CompleteUntil, and fails unless the plan leads to the state that its target selects.
 func (r *Reader) checkCoverage(ctx context.Context, plan *Plan, bases []baseName) error {
-	instance, at, end := plan.target.Instance, base.NewWallTime(plan.target.At), plan.getEnd()
-	idleMark := r.findMark(instance, func(m mark) bool { return m.history == end.history && m.index <= end.last })
-	completeUntil := max(end.time, plan.base.time, idleMark.time)
-	if plan.CompleteUntil = completeUntil.Time(); plan.hasLaterCommit || at != 0 && at <= completeUntil {
-		plan.CompleteUntil = plan.target.At
+	instance, at, span, end := plan.target.Instance, plan.selected.at, plan.selected.span, plan.getEnd()
+	completeUntil := r.findEndTime(instance, end, plan.base)
+	plan.CompleteUntil = completeUntil.Time()
+	// A time from before the span is that of another clock, and proves nothing.
+	if at != 0 && (plan.hasLaterCommit || plan.lastIndex >= span.end || plan.lastIndex > span.start && at <= completeUntil) {
+		if plan.CompleteUntil = at.Time(); plan.isAmbiguous {
+			return newAmbiguousTimeError(instance, at)
+		}
 		return nil
+	}
+	if at != 0 && plan.lastIndex <= span.start {
+		plan.CompleteUntil = min(max(end.time, plan.base.time), at).Time()
 	}
 	if plan.nextErr != nil {
 		return plan.nextErr
@@ -146,4 +174,14 @@ func (r *Reader) checkCoverage(ctx context.Context, plan *Plan, bases []baseName
 		plan.Warning = fmt.Sprintf("the archive of instance %s has a gap after %s, and no base copy follows it", instance, formatWallTime(completeUntil))
 	}
 	return nil
+}
+
+// findEndTime returns the time until which the state at the end of last, which continues b, was the latest one. The mark of an earlier
+// index does not count, since its node may have had another clock.
+func (r *Reader) findEndTime(instance string, last segmentName, b baseName) base.WallTime {
+	idleMark := r.findMark(instance, func(m mark) bool { return m.history == last.history && m.index == last.last })
+	if b.end < last.last {
+		return max(last.time, idleMark.time)
+	}
+	return max(last.time, b.time, idleMark.time)
 }

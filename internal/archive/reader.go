@@ -78,21 +78,22 @@ func OpenReader(ctx context.Context, options ReaderOptions) (*Reader, error) {
 
 // Refresh returns a Reader with the present marks, which shares the memory bound of r.
 func (r *Reader) Refresh(ctx context.Context) (*Reader, error) {
-	var names []string
+	var objects []Object
 	for object, err := range r.client.listObjects(ctx, r.servicePrefix+marksDirectory, "") {
 		if err != nil {
 			return nil, err
 		}
-		names = append(names, object.Name)
+		objects = append(objects, object)
 	}
 	refreshed := *r
-	refreshed.marks = make([]nodeMarks, len(names))
-	markErrs := make([]error, len(names))
-	if err := RunForEach(ctx, r.client.scheduler, len(names), requestCount, func(ctx context.Context, index int) error {
-		err := r.client.getContent(ctx, names[index], &refreshed.marks[index])
+	refreshed.marks = make([]nodeMarks, len(objects))
+	markErrs := make([]error, len(objects))
+	if err := RunForEach(ctx, r.client.scheduler, len(objects), requestCount, func(ctx context.Context, index int) error {
+		err := r.client.getContent(ctx, objects[index].Name, &refreshed.marks[index])
 		if IsUnreadable(err) { // No state depends on a mark, and any other object reports a wrong key.
 			refreshed.marks[index], markErrs[index], err = nodeMarks{}, err, nil
 		}
+		refreshed.marks[index].modifiedAt = objects[index].ModifiedAt
 		return err
 	}); err != nil {
 		return nil, err

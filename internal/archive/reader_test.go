@@ -224,10 +224,13 @@ func TestObjectOfAnotherNameOrVersionIsRefused(t *testing.T) {
 func TestEncryptedArchiveNeedsEachOfItsKeys(t *testing.T) {
 	const secondKey, secret = "ZYXWVUTSRQPONMLKJIHGFEDCBAzyxwvutsrqponmlkg=", "a text that no object may reveal"
 	s := newTestService(t, 1)
+	var times []time.Time
 	for _, keys := range []string{fixtureKey, "\ufeff# rotated\r\n" + secondKey + "\r\n\r\n " + fixtureKey + "\r\n"} {
 		s.config.KeyFile = writeKeyFile(t, keys)
 		s.startNodes()
+		s.waitUntilArchived()
 		s.execute(`INSERT INTO rows (body) VALUES (?)`, secret)
+		times = append(times, time.Now())
 		s.waitUntilArchived()
 		s.stopNodes()
 	}
@@ -237,9 +240,9 @@ func TestEncryptedArchiveNeedsEachOfItsKeys(t *testing.T) {
 		require.NoError(t, err)
 		assert.NotContains(t, string(content), secret[:12])
 	}
-	for _, keyFile := range []string{"", writeKeyFile(t, fixtureKey), writeKeyFile(t, secondKey)} {
+	for keyFile, at := range map[string]time.Time{"": {}, writeKeyFile(t, fixtureKey): {}, writeKeyFile(t, secondKey): times[0]} {
 		s.config.KeyFile = keyFile
-		_, err := s.restoreRowCount(archive.Target{})
+		_, err := s.restoreRowCount(archive.Target{At: at})
 		assert.ErrorContains(t, err, "is encrypted with key")
 	}
 }

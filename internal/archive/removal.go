@@ -74,5 +74,9 @@ func (c instanceClient) deleteHistories(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.deleteDataBefore(ctx, c.prefix, baseName{history: history{ordinal: math.MaxUint64}})
+	end := baseName{history: history{ordinal: math.MaxUint64}}
+	if err := c.deleteDiscontinuitiesBefore(ctx, end); err != nil {
+		return err
+	}
+	return c.deleteDataBefore(ctx, c.prefix, end)
 }

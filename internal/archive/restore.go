@@ -52,7 +52,7 @@ func (r *Reader) Restore(ctx context.Context, plan *Plan, path string, addProgre
 	}
 	exact := plan.target
 	exact.AllowsEarlier = false
-	earlier, err := plan.client.planFromEarlierBase(ctx, exact, plan.base, err)
+	earlier, err := plan.client.planFromEarlierBase(ctx, exact, plan.selected, plan.base, err)
 	if err != nil {
 		return database.Position{}, err
 	}

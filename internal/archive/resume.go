@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
 )
 
 // findChain returns the stored chain that the replica's log continues, or else a new one.
@@ -18,9 +20,24 @@ func (s *Shipper) findChain(ctx context.Context) (*chain, error) {
 	if latest.lineage == current.lineage {
 		current = latest
 	}
+	var marks *Reader
 	for current.ordinal = max(current.ordinal, s.minOrdinal); ; current.ordinal++ {
+		if current != latest && marks == nil {
+			storeTime := s.archiver.readStoreTime(ctx, s.servicePrefix)
+			if marks, err = s.readMarks(ctx); err != nil {
+				return nil, err
+			}
+			if err := s.checkMayReplace(ctx, bases, marks, storeTime); err != nil {
+				return nil, err
+			}
+			// A mark outlasts the deletion of its history, and a reader takes one of a later history for lost objects.
+			if marked := marks.findMark(s.source.Instance, func(mark) bool { return true }).history; marked.compare(current) > 0 {
+				current.ordinal = marked.ordinal + 1
+			}
+		}
 		found, err := s.findChainInHistory(ctx, current, bases)
 		if found != nil || err != nil {
+			s.isRefused = false
 			return found, err
 		}
 	}
@@ -63,11 +80,31 @@ func (s *Shipper) findChainInHistory(ctx context.Context, h history, bases []bas
 	}
 	origin := file.Version.Index
 	committedAt, _ := cursor.GetCommitTime(origin)
+	if err := s.noteClockAcrossGap(ctx, h, origin, committedAt.Wall, bases); err != nil {
+		return nil, err
+	}
 	return &chain{
 		segmentName: segmentName{history: h, after: origin, last: origin, time: committedAt.Wall},
 		chainState:  chainState{origin: origin, completeIndex: origin, checksum: file.Version.Checksum},
 		followsGap:  findLatestBase(bases, func(b baseName) bool { return b.history == h }) != nil && (tail == nil || tail.last < origin),
 	}, nil
+}
+
+// noteClockAcrossGap stores a discontinuity if h has a time before the index origin that follows originTime.
+func (s *Shipper) noteClockAcrossGap(ctx context.Context, h history, origin uint64, originTime base.WallTime, bases []baseName) error {
+	previous := findLatestBase(bases, func(b baseName) bool { return b.history == h && b.end < origin })
+	if previous == nil {
+		return nil
+	}
+	marks, err := s.readMarks(ctx)
+	if err != nil {
+		return err
+	}
+	before := max(previous.time, marks.findMark(s.source.Instance, func(m mark) bool { return m.history == h && m.index < origin }).time)
+	if before <= originTime.Add(maxClockOffsetChange) {
+		return nil
+	}
+	return s.client.putDiscontinuities(ctx, h, []discontinuity{{index: origin - 1, before: before, after: originTime}})
 }
 
 // loadChain returns the chain that ends with tail.

@@ -62,6 +62,7 @@ type testService struct {
 	store        *faultyStore
 	config       callkernel.ArchiveConfig
 	adjustLimits func(*base.Limits)
+	environment  base.Environment
 	configs      []callkernel.NodeConfig
 	nodes        []*callkernel.Node
 	rowCount     int
@@ -100,7 +101,8 @@ func newTestService(t *testing.T, nodeCount int) *testService {
 
 func (s *testService) startNodes() {
 	s.t.Helper()
-	ctx := base.WithEnvironment(s.ctx, base.Environment{AdjustLimits: s.adjustLimits})
+	s.environment.AdjustLimits = s.adjustLimits
+	ctx := base.WithEnvironment(s.ctx, s.environment)
 	for index, node := range s.nodes {
 		if node == nil || node.Err() != nil {
 			var err error
@@ -167,7 +169,7 @@ func (s *testService) insertRow(bodyBytes int) time.Time {
 	return time.Now()
 }
 
-// insertArchivedRow is insertRow for a service whose instance can move. A successor learns of a commit later than its leader.
+// insertArchivedRow is insertRow with a time at which the archive has the row, and the instance is idle.
 func (s *testService) insertArchivedRow(bodyBytes int) time.Time {
 	s.insertRow(bodyBytes)
 	s.waitUntilArchived()

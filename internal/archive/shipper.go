@@ -19,8 +19,8 @@ const (
 	segmentOverheadBytes = 16 << 10
 	// toleratedLag is the delay beyond Limits.Interval from which the archive counts as behind.
 	toleratedLag = time.Minute
-	// maxPassDelay is the delay of a pass from which the process may have been frozen while another node took the instance over.
-	maxPassDelay = 200 * time.Millisecond
+	// confirmationTimeout bounds the wait of a pass for the majority that confirms its mark.
+	confirmationTimeout = 2 * time.Second
 	// maxChainsPerPass bounds the chains that one pass begins: one after a gap, and one in another history.
 	maxChainsPerPass = 3
 )
@@ -38,19 +38,22 @@ type Source struct {
 	IsActive func() bool
 	// ReadGeneration returns the generation of the active instance.
 	ReadGeneration func(context.Context) (uint16, error)
-	// CommitMarker, unless nil, commits without an application. An idle instance then gets further bases, so that the retention deletes
-	// the objects with content that the instance has deleted. Its latest base and the segments after that can still have such content.
+	// CommitMarker commits without an application.
 	CommitMarker func(context.Context) error
+	// ErasesContent gives an idle instance further bases, so that the retention deletes the objects with content that the instance has
+	// deleted. Its latest base and the segments after that can still have such content.
+	ErasesContent bool
 }
 
 // Shipper archives one instance while this node runs it. One task owns its fields, except where noted, and starts further ones for a base
 // and for the retention. It keeps no commit itself: after a failure it reads the replica's log again.
 type Shipper struct {
-	archiver *Archiver
-	source   Source
-	client   instanceClient
-	logger   *slog.Logger
-	signal   base.Signal
+	archiver      *Archiver
+	source        Source
+	servicePrefix string
+	client        instanceClient
+	logger        *slog.Logger
+	signal        base.Signal
 	// running ends with Stop, and lifetime flushTimeout later.
 	running, lifetime       context.Context
 	endRunning, endLifetime context.CancelFunc
@@ -62,10 +65,11 @@ type Shipper struct {
 	minOrdinal uint64
 	// hasLostEntries says that the log cannot continue the stored chain.
 	hasLostEntries bool
+	// isRefused says that the archive may belong to another writer, which otherWriter observes.
+	isRefused   bool
+	otherWriter writerObservation
 	// maintenanceAt is the monotonic time of the next runMaintenance.
 	maintenanceAt time.Duration
-	// passAt is the monotonic time at which the next pass is due, or 0.
-	passAt time.Duration
 
 	// Archiver.mutex guards the remaining fields.
 	state *instanceState
@@ -90,6 +94,7 @@ type chain struct {
 	base *baseName
 	// pending is the base that is being written, or nil.
 	pending *pendingBase
+	clock   chainClock
 }
 
 // activity is a kind of a Shipper's work, whose failures are reported separately.
@@ -106,7 +111,7 @@ const (
 func (a *Archiver) StartShipper(source Source) *Shipper {
 	servicePrefix := formatServicePrefix(a.options.Service, source.ServiceID)
 	s := &Shipper{
-		archiver: a, source: source, client: a.client.selectInstance(servicePrefix, source.Instance),
+		archiver: a, source: source, servicePrefix: servicePrefix, client: a.client.selectInstance(servicePrefix, source.Instance),
 		logger: a.options.Logger.With("instance", source.Instance), signal: a.options.Scheduler.NewSignal(),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(a.lifetime)
@@ -143,7 +148,7 @@ func (s *Shipper) GetStats() (stats base.ArchiveStats) {
 	s.archiver.update(func() {
 		archivedIndex, oldestTime = s.archivedIndex, base.PickEarliest(s.behindSince, s.baselessSince)
 		stats = base.ArchiveStats{MaxLag: s.state.maxLag, HasBase: s.hasBase, Gaps: s.state.gapCount, LatestGapAt: s.state.latestGapAt.Time()}
-		if problem := cmp.Or(s.problems[:]...); problem != nil {
+		if problem := cmp.Or(cmp.Or(s.problems[:]...), cmp.Or(s.archiver.problems[:]...)); problem != nil {
 			stats.Problem = problem.Error()
 		}
 	})
@@ -185,10 +190,11 @@ func (s *Shipper) shipUntilStopped() {
 		if isLast || errors.Is(err, replication.ErrCursorEnded) {
 			return
 		}
-		s.reportResult(writingLog, err)
+		if !errors.Is(err, errAwaitingTimeout) {
+			s.reportResult(writingLog, err)
+		}
 		s.superviseMaintenance()
-		s.passAt = ticks.getNext(startedAt)
-		_ = base.WaitWithTimeout(s.running, a.options.Scheduler, s.signal, s.passAt-a.getTime()) // The loop checks it.
+		_ = base.WaitWithTimeout(s.running, a.options.Scheduler, s.signal, ticks.getNext(startedAt)-a.getTime()) // The loop checks it.
 	}
 }
 
@@ -216,18 +222,12 @@ func (s *Shipper) runPass() error {
 			return err
 		default:
 			err = s.superviseBase()
-			s.updateMark(now.Wall, committed.IsCurrent && s.confirmIfLate(now.Monotonic))
+			s.superviseMark(now, committed.IsCurrent)
 			return err
 		}
 		s.dropChain()
 	}
 	return err
-}
-
-// confirmIfLate asks a majority whether this node still leads, unless the pass has started in time. LogRange.IsCurrent counts
-// the ticks since the latest responses, so it is still true after a freeze.
-func (s *Shipper) confirmIfLate(startedAt time.Duration) bool {
-	return s.passAt == 0 || startedAt-s.passAt < maxPassDelay || s.source.Cursor.Confirm(s.running) == nil
 }
 
 // noteOldestCommit records the first commit that follows archivedIndex, so that the lag keeps growing after the log has been trimmed.
@@ -237,11 +237,16 @@ func (s *Shipper) noteOldestCommit(archivedIndex uint64) {
 }
 
 func (s *Shipper) dropChain() {
-	if s.chain.pending != nil {
-		s.chain.pending.cancel()
-	}
+	s.chain.cancelBase()
 	s.chain = nil
 	s.publishChain()
+}
+
+func (c *chain) cancelBase() {
+	if c.pending != nil {
+		c.pending.cancel()
+		c.pending = nil
+	}
 }
 
 // publishChain follows each change of the chain's end or base.
@@ -287,11 +292,25 @@ func (s *Shipper) writeSegment() error {
 	}
 	name, content := segmentName{history: c.history, after: c.last, last: last, time: c.time}, segment{chainState: c.chainState}
 	content.generation, content.replayBytes = s.generation, content.replayBytes+segmentOverheadBytes
+	if keyID := s.client.getEncryptionKeyID(); keyID != c.keyID {
+		if content.keyID = keyID; c.isStored {
+			content.keyIndex = last
+		}
+		c.cancelBase() // Its parts can have the previous key.
+	}
+	detector := discontinuityDetector{state: &content.chainState, clock: c.clock}
 	for _, change := range changes {
+		if len(change.Changes) > 0 && change.Span.IsFirst() {
+			detector.addCommit(change, name.time)
+			name.time = change.Time.Wall
+		}
 		if err := content.addChange(change); err != nil {
 			return err
 		}
-		name.time, name.changeBytes = change.Time.Wall, name.changeBytes+uint64(len(change.Changes))
+		name.changeBytes += uint64(len(change.Changes))
+	}
+	if err := s.client.putDiscontinuities(s.lifetime, c.history, detector.detected); err != nil {
+		return err
 	}
 	if err := a.countWrite(s.client.putContent(s.lifetime, s.client.formatSegmentName(name), &content)); err != nil {
 		return err
@@ -303,7 +322,7 @@ func (s *Shipper) writeSegment() error {
 	if committed, _ := s.source.Cursor.GetRange(); c.isStored && len(changes) > 0 && committed.IsCurrent {
 		a.update(func() { s.state.maxLag = max(s.state.maxLag, a.getTime()-changes[0].Time.Monotonic) })
 	}
-	c.segmentName, c.chainState, c.isStored, s.hasLostEntries = name, content.chainState, true, false
+	c.segmentName, c.chainState, c.clock, c.isStored, s.hasLostEntries = name, content.chainState, detector.clock, true, false
 	s.publishChain()
 	return nil
 }

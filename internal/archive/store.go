@@ -44,9 +44,18 @@ const (
 
 // client adds the encoding of objects and timeouts to a Store.
 type client struct {
-	store     Store
+	store Store
+	// keyFile, unless nil, replaces keys.
 	keys      Keys
+	keyFile   *KeyFile
 	scheduler base.Scheduler
+}
+
+func (c *client) getKeys() Keys {
+	if c.keyFile != nil {
+		return *c.keyFile.keys.Load()
+	}
+	return c.keys
 }
 
 func (c *client) runRequest(ctx context.Context, verb, name string, timeout time.Duration, request func(context.Context) error) error {
@@ -68,7 +77,7 @@ func (c *client) runRequest(ctx context.Context, verb, name string, timeout time
 func (c *client) putObject(ctx context.Context, name string, content []byte) (int, error) {
 	buffer := buffers.Get()
 	defer buffers.Put(buffer)
-	*buffer = sealObject((*buffer)[:0], name, content, c.keys)
+	*buffer = sealObject((*buffer)[:0], name, content, c.getKeys())
 	timeout := requestTimeout + time.Duration(len(*buffer))*time.Second/minTransferBytesPerSecond
 	return len(*buffer), c.runRequest(ctx, "write", name, timeout, func(ctx context.Context) error { return c.store.Put(ctx, name, *buffer) })
 }
@@ -94,7 +103,7 @@ func (c *client) getObject(ctx context.Context, name string, buffer []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
-	return openObject(buffer, name, data, c.keys)
+	return openObject(buffer, name, data, c.getKeys())
 }
 
 func (c *client) deleteObject(ctx context.Context, name string) error {

@@ -153,8 +153,9 @@ func (n *Node) startDownload(instance string, options base.RestoreOptions) {
 func (n *Node) downloadDatabase(ctx context.Context, serviceID, instance, path string, running *download) (archive.Download, error) {
 	config, environment := n.options.Archive, n.options.Environment
 	n.update(func() { environment.Random = n.newRandom() })
+	keys := config.KeyFile.ReadKeys()
 	reader, err := archive.OpenReader(ctx, archive.ReaderOptions{
-		Store: config.Store, Keys: config.Keys, Service: n.options.Self.Service, ServiceID: serviceID, Environment: environment,
+		Store: config.Store, Keys: keys, Service: n.options.Self.Service, ServiceID: serviceID, Environment: environment,
 	})
 	if err != nil {
 		return archive.Download{}, err

@@ -10,8 +10,9 @@ import (
 
 // ArchiveOptions is ArchiveConfig of the root package, whose durations are in Options.Limits.
 type ArchiveOptions struct {
-	Store      archive.Store
-	Keys       archive.Keys
+	Store archive.Store
+	// KeyFile is nil without encryption.
+	KeyFile    *archive.KeyFile
 	IsReadOnly bool
 }
 
@@ -22,10 +23,33 @@ func (n *Node) startArchiver() {
 		return
 	}
 	n.archiver = archive.NewArchiver(archive.Options{
-		Store: options.Archive.Store, Keys: options.Archive.Keys, Node: options.Self.Name, Service: options.Self.Service,
+		Store: options.Archive.Store, KeyFile: options.Archive.KeyFile, Node: options.Self.Name, Service: options.Self.Service,
+		ProcessID: n.processID, GetServiceID: n.getArchivedServiceID, ListOtherProcesses: n.listArchivingProcesses, Notify: n.signal.Notify,
 		ListInstances: func() []string { return options.GetDirectory().ListServiceNames(options.Self.Service) },
 		Scheduler:     n.scheduler, Random: n.newRandom(), Logger: n.logger, Limits: options.Limits.Archive,
 	})
+}
+
+// getArchivedServiceID implements archive.Options.GetServiceID. It takes the mutex.
+func (n *Node) getArchivedServiceID() (id string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if lock := n.getLock(); lock != nil && lock.ID == n.getDiskID() {
+		return lock.ID.String()
+	}
+	return ""
+}
+
+// listArchivingProcesses implements archive.Options.ListOtherProcesses. It takes the mutex.
+func (n *Node) listArchivingProcesses() (processes []archive.Process) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, m := range n.members.listResponding() {
+		if m.report.HasArchiveRecord && m.report.Deployment == n.record.Deployment {
+			processes = append(processes, archive.Process{Node: m.report.Node, ID: m.report.ProcessID})
+		}
+	}
+	return processes
 }
 
 // startShipper follows the opening of an engine, which needs the lock.
@@ -43,9 +67,8 @@ func (n *Node) startShipper(started *instance) {
 			}
 			return *generation, nil
 		},
-	}
-	if n.options.Limits.Replication.ErasureInterval > 0 {
-		source.CommitMarker = func(ctx context.Context) error { return opened.Apply(ctx, (*protocol.Machine).CommitMarker) }
+		CommitMarker:  func(ctx context.Context) error { return opened.Apply(ctx, (*protocol.Machine).CommitMarker) },
+		ErasesContent: n.options.Limits.Replication.ErasureInterval > 0,
 	}
 	started.shipper = n.archiver.StartShipper(source)
 }

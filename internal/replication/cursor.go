@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -31,22 +32,36 @@ type Cursor struct {
 type TimedChange struct {
 	Change
 	Time base.Instant
+	TimeSource
 }
+
+// TimeSource describes the clock that has given a change its wall time.
+type TimeSource struct {
+	// IsUpperBound says that the log lacks the time of the proposal, because it was trimmed or its leader had no archive.
+	IsUpperBound bool
+	// Term is that of the proposal, and so identifies the leader.
+	Term uint64
+	// IsLocal says that this process has proposed the change. Only then is ClockOffset set, to GetClockOffset of the proposal.
+	IsLocal     bool
+	ClockOffset time.Duration
+}
+
+// GetClockOffset returns a value that stays constant within a process until its wall clock is stepped.
+func GetClockOffset(now base.Instant) time.Duration { return time.Duration(now.Wall) - now.Monotonic }
 
 // commitTime belongs to the change that ends at index. Its monotonic time is when this node learned of the commit, which after a restart or a
 // partition can be much later. So its wall time is that of the proposal, by the leader's clock.
 type commitTime struct {
 	index uint64
 	time  base.Instant
-	// isUpperBound says that the log lacks the time of the proposal, because it was trimmed or its leader had no archive.
-	isUpperBound bool
+	TimeSource
 }
 
 // LogRange describes the committed entries that a Cursor can read: those after Base, up to and including CommitIndex.
 type LogRange struct {
 	// ChangeIndex is the latest entry that completes a change.
 	Base, ChangeIndex, CommitIndex uint64
-	// IsCurrent says that this node leads, and that a majority has responded recently.
+	// IsCurrent says that this node leads, and that a majority has responded recently. Only Confirm proves that no successor exists.
 	IsCurrent bool
 }
 
@@ -62,7 +77,9 @@ type PageRange struct {
 type pageRequest struct {
 	pages  []byte
 	offset int64
-	result PageRange
+	// minIndex is the earliest acceptable version of the file.
+	minIndex uint64
+	result   PageRange
 	// err is ErrCursorEnded until the read has run.
 	err    error
 	signal base.Signal
@@ -107,7 +124,7 @@ func (c *Cursor) GetCommitTime(index uint64) (_ base.Instant, isCommitted bool) 
 	if index = max(index, g.log.base.Index); err != nil || index > g.changeIndex {
 		return base.Instant{}, false
 	}
-	return g.findCommitTime(index), true
+	return g.findCommitTime(index).time, true
 }
 
 // ReleaseEntries lets the group trim its log up to and including index. A leader keeps the later entries on all replicas, within
@@ -134,12 +151,13 @@ func (c *Cursor) ReadChanges(after uint64, maxBytes int) (changes []TimedChange,
 	}
 	assembled, err := new(changeAssembler).addEntries(entries)
 	for _, change := range assembled {
-		changes = append(changes, TimedChange{change, times[change.Index-after-1]})
+		committed := times[change.Index-after-1]
+		changes = append(changes, TimedChange{change, committed.time, committed.TimeSource})
 	}
 	return changes, after + uint64(len(entries)), err
 }
 
-func (c *Cursor) selectEntries(after uint64, maxBytes int) (entries []*raftpb.Entry, times []base.Instant, _ error) {
+func (c *Cursor) selectEntries(after uint64, maxBytes int) (entries []*raftpb.Entry, times []commitTime, _ error) {
 	g, err := c.lockGroup()
 	defer g.node.mutex.Unlock()
 	switch {
@@ -158,7 +176,7 @@ func (c *Cursor) selectEntries(after uint64, maxBytes int) (entries []*raftpb.En
 		}
 	}
 	entries = g.log.selectEntries(after, last, math.MaxInt, math.MaxInt)
-	times = make([]base.Instant, len(entries))
+	times = make([]commitTime, len(entries))
 	for offset, entry := range entries {
 		times[offset] = g.findCommitTime(entry.GetIndex())
 	}
@@ -177,11 +195,14 @@ func (g *group) recordCommitTime(entry *raftpb.Entry) {
 	if !completesChange(entry) {
 		return
 	}
-	recorded := commitTime{index: entry.GetIndex(), time: g.node.scheduler.Now(), isUpperBound: true}
+	recorded := commitTime{index: entry.GetIndex(), time: g.node.scheduler.Now(), TimeSource: TimeSource{IsUpperBound: true, Term: entry.GetTerm()}}
 	if proposedAt, isValid := parseTimeEntry(l.timeEntry); isValid && l.timeEntry.GetTerm() == entry.GetTerm() {
-		recorded.time.Wall, recorded.isUpperBound = proposedAt, false
+		recorded.time.Wall, recorded.IsUpperBound = proposedAt, false
+		if w := g.writer; w != nil && w.proposedAt.Wall == proposedAt {
+			recorded.IsLocal, recorded.ClockOffset = true, GetClockOffset(w.proposedAt)
+		}
 		// A restore stops at the first commit that follows its time, so a late bound would hide this one.
-		for offset := len(l.commitTimes) - 1; offset >= 0 && l.commitTimes[offset].isUpperBound; offset-- {
+		for offset := len(l.commitTimes) - 1; offset >= 0 && l.commitTimes[offset].IsUpperBound; offset-- {
 			l.commitTimes[offset].time.Wall = min(l.commitTimes[offset].time.Wall, proposedAt)
 		}
 	}
@@ -189,11 +210,11 @@ func (g *group) recordCommitTime(entry *raftpb.Entry) {
 }
 
 // findCommitTime returns a time at which the entry index had been proposed. That is the present for an entry that came in a snapshot.
-func (g *group) findCommitTime(index uint64) base.Instant {
+func (g *group) findCommitTime(index uint64) commitTime {
 	if offset := g.log.searchCommitTimes(index); offset < len(g.log.commitTimes) {
-		return g.log.commitTimes[offset].time
+		return g.log.commitTimes[offset]
 	}
-	return g.node.scheduler.Now()
+	return commitTime{index: index, time: g.node.scheduler.Now(), TimeSource: TimeSource{IsUpperBound: true}}
 }
 
 // searchCommitTimes returns the number of commitTimes that precede index.
@@ -205,12 +226,21 @@ func (l *memoryLog) searchCommitTimes(index uint64) int {
 // ReadPages fills pages from offset of the database file, with zeros beyond its end. Both are multiples of the page size. It fails once
 // the Writer has ended. ErrTrimmed means that the log lacks entries after the version of the file, which advances soon.
 func (c *Cursor) ReadPages(pages []byte, offset int64) (PageRange, error) {
+	return c.runPageRequest(&pageRequest{pages: pages, offset: offset})
+}
+
+// AdvanceFile is ReadPages without pages. It also returns ErrTrimmed, and requests a checkpoint, while the file precedes minIndex.
+func (c *Cursor) AdvanceFile(minIndex uint64) (PageRange, error) {
+	return c.runPageRequest(&pageRequest{minIndex: minIndex})
+}
+
+func (c *Cursor) runPageRequest(request *pageRequest) (PageRange, error) {
 	g, err := c.lockGroup()
 	if err != nil || c.writer.err != nil {
 		g.node.mutex.Unlock()
 		return PageRange{}, ErrCursorEnded
 	}
-	request := &pageRequest{pages: pages, offset: offset, err: ErrCursorEnded, signal: g.node.scheduler.NewSignal()}
+	request.err, request.signal = ErrCursorEnded, g.node.scheduler.NewSignal()
 	c.writer.pageRequests = append(c.writer.pageRequests, request)
 	g.wakeDatabaseTask()
 	g.node.unlock()
@@ -236,7 +266,7 @@ func (g *group) readRequestedPages() error {
 		return err
 	})
 	request.result.ChangeIndex, request.err = g.changeIndex, err
-	if err == nil && request.result.Version.Index < g.log.base.Index {
+	if err == nil && request.result.Version.Index < max(g.log.base.Index, request.minIndex) {
 		opened.RequestCheckpoint()
 		request.err = ErrTrimmed
 	}

@@ -5,7 +5,7 @@ var archiveMutations = []mutation{
 	{"leader_trims_unarchived_entries", "replication", "getTrimIndex",
 		`l.node.options.IsArchived`, `false`},
 	{"restore_includes_later_commits", "archive", "findLastIndex",
-		`commit.time > s.at`, `false`},
+		`s.excludes(commit.Index, commit.time)`, `false`},
 	{"retention_deletes_needed_segments", "archive", "deleteDataBefore",
 		`index >= first.start`, `index > first.end`},
 }
