@@ -47,7 +47,8 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 // Peers send the instance no new call, except one from [WithSameInstanceAs], or one that a drain
 // waits for through child calls and that no other instance can run.
 //
-// The removal deletes the failed calls that can still be re-driven, so Drain returns [ErrDraining] if any is left at its end.
+// The removal deletes the failed calls that can still be re-driven, and the steps of the failed runs that their callers can re-drive. So
+// Drain returns [ErrDraining] if any is left at its end.
 // Re-drive them, or use [Kernel.DrainAndAbandonFailedCalls]. [CallFilter].Redrivable finds all but the compensations that a hook may have
 // replaced, and the error names one.
 //
@@ -95,7 +96,13 @@ func (k *Kernel) checkNoFailedCalls(ctx context.Context) error {
 		}
 		return base.Errorf(CodeDraining, "%w, such as %s", base.ErrFailedCalls, failed.CallID)
 	}
-	return nil
+	return k.engine.View(ctx, func(_ context.Context, tx *engine.Tx) error {
+		id, err := tx.FindRedrivableRun()
+		if err != nil || id.IsZero() {
+			return err
+		}
+		return base.Errorf(CodeDraining, "%w, such as %s of another instance, whose steps only this one has", base.ErrFailedCalls, id)
+	})
 }
 
 // DrainAndAbandonFailedCalls is [Kernel.Drain] for an instance whose failed calls may be deleted with it.
@@ -170,7 +177,8 @@ func parseIncarnations(texts []string) ([]base.Incarnation, error) {
 // Resolution is an operator's decision on a call that is in doubt.
 type Resolution struct {
 	// State is the final state that the operator has established, or [StatePending] for a call that
-	// never took effect and is to be sent, or a timer that is to fire at its time.
+	// never took effect and is to be sent, or a timer that is to fire at its time. A timer that is already due may have
+	// fired in lost commits, so the calls of its hook start in doubt, unless Force is set.
 	State State
 	// Response is the encoded response, for [StateDone].
 	Response []byte

@@ -30,7 +30,7 @@ Calls that its own open calls wait for are still accepted.
 A complete drain removes the instance from the lock file of its service. That is final: the name cannot be used again.
 An instance that owns shards or the schedules cannot be removed, except with its whole service.
 
-The removal of an instance deletes its failed calls, so the drain is not complete while one can be re-driven.
+The removal of an instance deletes its failed calls and the steps of its failed runs, so the drain is not complete while one can be re-driven.
 It also deletes its idempotency keys, so the drain is refused while a repeated request can still need one.
 
 To remove an instance of a service that does not set "instances":

@@ -41,6 +41,11 @@ func (tx *Tx) ReadLastCommit() (base.RecordID, error) {
 	return store.NewReader(tx.sql).ReadLastCommit()
 }
 
+// FindRedrivableRun is that of store.Reader, in the snapshot of a View.
+func (tx *Tx) FindRedrivableRun() (base.CallID, error) {
+	return store.NewReader(tx.sql).FindRedrivableRun()
+}
+
 // SearchCalls reads the next batch between the ids after and before, in the snapshot of a View. cursor is the next after, or 0 at the end.
 func (tx *Tx) SearchCalls(search *CallSearch, after, before base.RecordID) (calls []Call, cursor base.RecordID, err error) {
 	reader, scan := store.NewReader(tx.sql), store.Scan{After: after, Before: before}

@@ -68,7 +68,7 @@ func (m *Machine) settleAbandonedRun(r *run, state base.State) {
 	m.endChildren(r, state)
 	switch {
 	case state == base.StateInDoubt:
-		m.log.logger.Warn("the work of an abandoned run is not undone, because its call was sent again or its caller has no record of it",
+		m.log.logger.Warn("the work of an abandoned run is not undone, because another run has its call or its caller has no record of it",
 			"call", r.CallID, "method", r.Method.String())
 		m.closeRun(r, false)
 	case state != base.StateDone && r.mayHaveAbortHook():
@@ -128,11 +128,13 @@ func (m *Machine) receiveOutcomeQuery(s *session, query *wire.OutcomeQuery) {
 	for _, asked := range query.Calls {
 		stored, err := m.ReadCall(&Draft{}, asked.CallID)
 		isUnknown := base.GetCode(err) == base.CodeUnknownCall || base.GetCode(err) == base.CodeExpired
-		if !isUnknown && (err != nil || stored.State == base.StateInDoubt) {
+		// A call that was sent again can still end before another run takes the work over.
+		hasNoOtherRun := !isUnknown && stored.Attempt == 0 && stored.State != base.StateDone
+		if !isUnknown && (err != nil || stored.State == base.StateInDoubt || hasNoOtherRun && !stored.State.IsFinal()) {
 			continue
 		}
 		binding := record.Binding{ChannelTag: asked.ChannelTag, Sequence: asked.Sequence}
-		if isSameBinding := stored.Channel != 0 && m.getBinding(&stored) == binding; isSameBinding && stored.State.IsFinal() {
+		if isSameBinding := stored.Channel != 0 && m.getBinding(&stored) == binding; (isSameBinding || hasNoOtherRun) && stored.State.IsFinal() {
 			asked.State = stored.State
 		}
 		report.Calls = append(report.Calls, asked)

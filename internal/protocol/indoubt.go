@@ -38,9 +38,7 @@ func IsResubmittedCall(c *record.CallRecord) bool {
 // markPossibleDuplicate puts a new call in doubt, because lost commits of the same function may have made it already.
 func (m *Machine) markPossibleDuplicate(c *call) {
 	m.markInDoubt(c, "a handler or hook that may also have run in lost commits made the call")
-	if !c.Method.IsTimer() {
-		m.noteRisk(c, record.RiskOfDuplicate)
-	}
+	m.noteRisk(c, record.RiskOfDuplicate)
 }
 
 func (m *Machine) noteRisk(c *call, risk record.Risk) {
@@ -155,10 +153,13 @@ func (m *Machine) markResubmitted(c *call, isResubmitted bool) error {
 }
 
 // reopenCall treats c like a new call. A call without an effect may still have finished in lost commits, and run its hooks there, so
-// it stays inherited unless isForced. A timer that has not fired has run none.
+// it stays inherited unless isForced. Only a timer that is not due yet has run none.
 func (m *Machine) reopenCall(c *call, isForced bool) {
-	m.clearBinding(c, nil)
-	c.Inherited = c.Inherited && !isForced && !c.Method.IsTimer()
+	startTime, wasBound := c.NotBefore, c.Channel != 0
+	if m.clearBinding(c, nil); !wasBound { // Only a binding shows that the start time has passed.
+		c.NotBefore = startTime
+	}
+	c.Inherited = c.Inherited && !isForced && (!c.Method.IsTimer() || c.NotBefore <= m.now.Wall)
 	c.State, c.Risk, c.Attempt, c.Progress = base.StatePending, record.NoRisk, 0, ""
 	if c.IsCancelRequested() {
 		m.finishCancelled(c, record.DecidingCancel)

@@ -136,7 +136,7 @@ func (m *Machine) mayPrecedeRecovery(stored *record.CallRecord) bool {
 	if stored.Channel == 0 {
 		return len(m.meta.Predecessors) > 0
 	}
-	return m.getChannel(stored.Channel).Predecessor != 0
+	return stored.Inherited || m.getChannel(stored.Channel).Predecessor != 0 // A late result gives an unbound call the live channel.
 }
 
 // continueFailedCall directs the drafted call c, which has options, to the steps that the runs of failed have left.

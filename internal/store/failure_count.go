@@ -78,3 +78,10 @@ func (r Reader) FindCompensation(undoneID base.CallID) (record.CallRecord, error
 	}
 	return calls[0], err
 }
+
+// FindRedrivableRun returns the call of a failed run whose steps no re-drive has inherited yet, or the zero id.
+func (r Reader) FindRedrivableRun() (base.CallID, error) {
+	run, _, err := readBody(r, codeFailedRun, `SELECT body FROM callkernel_failed_runs AS failed
+		WHERE key NOT GLOB '*/' || id AND EXISTS (SELECT 1 FROM callkernel_steps WHERE run = failed.id) LIMIT 1`)
+	return run.CallID, err
+}
