@@ -3,8 +3,11 @@ package callkernelpg
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"strings"
 
 	"github.com/google/uuid"
 
@@ -19,7 +22,7 @@ import (
 // Label is the name of the label that has the [ID] of a relayed call, for "callkernel calls list --label".
 const Label = "postgresql"
 
-// maxReadAttempts bounds the consecutive errors of Wait at a server that answers pings.
+// maxReadAttempts bounds the consecutive errors of Wait at a server that answers pings, unless they show an outage.
 const maxReadAttempts = 3
 
 // ID identifies a call that was made in PostgreSQL. It is a UUID, and the key of the table callkernel_calls.
@@ -104,7 +107,7 @@ func Cancel(ctx context.Context, store *Store, tx Tx, id ID) error {
 	}
 	// It only inserts, so it neither waits for the relay nor makes that wait.
 	found, err := queryRow(ctx, tx, []any{new(string)}, `WITH found AS (SELECT id, state FROM callkernel_calls WHERE id = $1 AND service = $2),
-		added AS (INSERT INTO callkernel_outbox (service, id) SELECT $2, id FROM found WHERE state IN ('pending', 'failed'))
+		added AS (INSERT INTO callkernel_outbox (service, id) SELECT $2, id FROM found WHERE state IN ('pending', 'in_doubt', 'failed'))
 		SELECT state FROM found`, key, store.service)
 	switch {
 	case err != nil:
@@ -196,16 +199,28 @@ func GetResult[Req, Resp any](
 	return decodeResult(method, &call)
 }
 
+// isOutage reports whether err says that the server is overloaded, unreachable or restarting.
+func isOutage(err error) bool {
+	state := getSQLState(err)
+	isConnectionException, isShortage, isIntervention := strings.HasPrefix(state, "08"), strings.HasPrefix(state, "53"), strings.HasPrefix(state, "57")
+	_, isNetworkError := errors.AsType[net.Error](err)
+	return isConnectionException || isShortage || isIntervention || isNetworkError ||
+		errors.Is(err, errStatementTimeout) || errors.Is(err, errServerChanged)
+}
+
 // Wait returns the response of a committed call once it is done, or the error of one that has failed, was cancelled or is in doubt. It
 // continues through an outage of PostgreSQL. ctx ends the wait, not the call.
 func Wait[Req, Resp any](ctx context.Context, store *Store, method *callkernel.Method[Req, Resp], id ID) (response Resp, _ error) {
 	for delay, errorCount := minPollInterval, 0; ; delay = min(delay+delay/2, store.options.PollInterval) {
-		readCtx, cancel := store.scheduler.withTimeout(ctx, statementTimeout)
-		call, err := store.readCall(readCtx, store.db, method.String(), id, false)
-		cancel()
+		call, err := runLimited(ctx, store, func(ctx context.Context) (storedCall, error) {
+			return store.readCall(ctx, store.db, method.String(), id, false)
+		})
 		switch {
 		case err != nil:
-			if errorCount++; base.GetCode(err) != "" || errorCount == maxReadAttempts || ctx.Err() != nil {
+			if !isOutage(err) {
+				errorCount++
+			}
+			if base.GetCode(err) != "" || errorCount == maxReadAttempts || ctx.Err() != nil {
 				return response, err
 			}
 			store.mayBeUnreachable.Store(true)

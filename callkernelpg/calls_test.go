@@ -145,7 +145,8 @@ func TestLateRelayIsRefusedAfterPruning(t *testing.T) {
 	f.waitUntilDelivered()
 	kerneltest.WaitUntil(t, "the row is pruned", func() bool { return errors.Is(f.waitForError(id), callkernel.ErrUnknownCall) })
 
-	late := &relay{Attachment: f.attachment, committed: cursor{incarnation: int64(f.queryInt(`SELECT incarnation FROM callkernel_relays`))}}
+	incarnation := f.queryInt(`SELECT incarnation FROM callkernel_relays WHERE service = 'booking'`)
+	late := &relay{Attachment: f.attachment, committed: cursor{incarnation: int64(incarnation)}}
 	formed := cursor{late.committed.incarnation, 1}
 	isFormed, err := late.formBatch(f.ctx)
 	require.NoError(t, err)

@@ -59,12 +59,12 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func createDatabase(tb testing.TB, server *pgserver.Server, serverErr error) (url string) {
+func createDatabase(tb testing.TB, server *pgserver.Server, serverErr error, options ...string) (url string) {
 	if errors.Is(serverErr, pgserver.ErrNotInstalled) {
 		tb.Skip(serverErr)
 	}
 	require.NoError(tb, serverErr)
-	url, err := server.CreateDatabase()
+	url, err := server.CreateDatabase(options...)
 	require.NoError(tb, err)
 	return url
 }
@@ -151,7 +151,12 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	server, err := getSharedServer()
-	f := &fixture{t: t, url: createDatabase(t, server, err), handler: insertCharge, hook: insertResult}
+	return newFixtureAt(t, createDatabase(t, server, err))
+}
+
+func newFixtureAt(t *testing.T, url string) *fixture {
+	f := &fixture{t: t, url: url, handler: insertCharge, hook: insertResult}
+	var err error
 	f.db, err = sql.Open("pgx", f.url)
 	require.NoError(t, err)
 	f.setFault(func([]byte) writeOutcome { return passWrite })

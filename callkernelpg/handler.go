@@ -37,7 +37,7 @@ func HandleTx[Req, Resp any](
 			if err != nil {
 				return nil, protocol.NewRequestError(err)
 			}
-			return a.runAttempt(ctx, run, func(tx *sql.Tx) (_ []byte, err error) {
+			return a.runAttempt(ctx, run, func(ctx context.Context, tx *sql.Tx) (_ []byte, err error) {
 				defer a.recoverPanic(&err)
 				return unwrapped.EncodeResponse(handler(ctx, tx, request))
 			})
@@ -47,7 +47,9 @@ func HandleTx[Req, Resp any](
 }
 
 // runAttempt returns a permanent error only once the ticket of run is voided.
-func (a *Attachment) runAttempt(ctx context.Context, run *engine.Run, applyEffect func(*sql.Tx) ([]byte, error)) (engine.CommitFunc, error) {
+func (a *Attachment) runAttempt(
+	ctx context.Context, run *engine.Run, applyEffect func(context.Context, *sql.Tx) ([]byte, error),
+) (engine.CommitFunc, error) {
 	if err := a.store.waitUntilReachable(ctx); err != nil {
 		return nil, err
 	}
@@ -58,23 +60,24 @@ func (a *Attachment) runAttempt(ctx context.Context, run *engine.Run, applyEffec
 	}); err != nil {
 		return nil, err
 	}
-	var response []byte
-	err := a.store.runTransaction(ctx, func(tx *sql.Tx) (err error) {
-		if err = a.store.useTicket(ctx, tx, t); err != nil {
+	var response, savedResponse []byte
+	err := a.store.runTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error {
+		settings, err := a.store.useTicket(ctx, tx, t)
+		if err != nil {
 			return err
 		}
-		if response, err = applyEffect(tx); err != nil {
+		if savedResponse, err = applyEffect(ctx, tx); err != nil {
 			return err
 		}
-		if err := a.checkResponseSize(response); err != nil {
+		if err := a.checkResponseSize(savedResponse); err != nil {
 			return base.MarkPermanent(err)
 		}
-		return saveResponse(ctx, tx, t, response)
+		return a.store.saveResponse(ctx, tx, t, settings, savedResponse)
 	})
-	if err != nil {
-		if response, err = a.settleAttempt(ctx, t, err); err != nil {
-			return nil, err
-		}
+	if err == nil {
+		response = savedResponse
+	} else if response, err = a.settleAttempt(ctx, run, t, err); err != nil {
+		return nil, err
 	}
 	return func(ctx context.Context, tx *engine.Tx) ([]byte, error) {
 		return response, t.releaseSlot(ctx, (*callkernel.Tx)(tx))
@@ -86,14 +89,16 @@ func (a *Attachment) checkResponseSize(response []byte) error {
 }
 
 // settleAttempt follows a transaction with the error cause. It returns the response if that or another one with t has committed after all.
-func (a *Attachment) settleAttempt(ctx context.Context, t ticket, cause error) ([]byte, error) {
+func (a *Attachment) settleAttempt(ctx context.Context, run *engine.Run, t ticket, cause error) ([]byte, error) {
 	// An attempt that has timed out frees its ticket too, so that the run can be terminated.
+	response, isCommitted, err := a.store.settleTicket(context.WithoutCancel(ctx), t)
 	ctx, cancel := a.store.scheduler.withTimeout(context.WithoutCancel(ctx), statementTimeout)
 	defer cancel()
-	response, isCommitted, err := a.store.settleTicket(ctx, t)
 	switch {
 	case errors.Is(err, errOutcomeLost):
-		return nil, errors.Join(err, a.kernel.Update(ctx, t.markAsLost))
+		return nil, errors.Join(err, run.SaveUnknownOutcomeWith(ctx, func(ctx context.Context, tx *engine.Tx) error {
+			return t.markAsLost(ctx, (*callkernel.Tx)(tx))
+		}))
 	case err != nil:
 		return nil, fmt.Errorf("the outcome in PostgreSQL is not known yet: %s; the transaction's error was: %s", err.Error(), cause.Error())
 	case isCommitted: // If the limit has been lowered since, the run waits for a higher one.

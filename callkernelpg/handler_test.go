@@ -158,13 +158,20 @@ func TestResponseThatCannotBeSentLeavesNoEffect(t *testing.T) {
 
 // tryTicket is the transaction of an attempt, such as that of a deposed leader which has been paused.
 func (f *fixture) tryTicket(held ticket) error {
-	return f.store.runTransaction(f.ctx, func(tx *sql.Tx) error {
-		if err := f.store.useTicket(f.ctx, tx, held); err != nil {
+	return f.store.runTransaction(f.ctx, func(ctx context.Context, tx *sql.Tx) error {
+		settings, err := f.store.useTicket(ctx, tx, held)
+		if err != nil {
 			return err
 		}
-		_, err := insertCharge(f.ctx, tx, "late")
-		return errors.Join(err, saveResponse(f.ctx, tx, held, []byte("1")))
+		_, err = insertCharge(ctx, tx, "late")
+		return errors.Join(err, f.store.saveResponse(ctx, tx, held, settings, []byte("1")))
 	})
+}
+
+func (f *fixture) useTicket(tx *sql.Tx, held ticket) sessionSettings {
+	settings, err := f.store.useTicket(f.ctx, tx, held)
+	require.NoError(f.t, err)
+	return settings
 }
 
 func TestLateAttemptIsRefused(t *testing.T) {
@@ -202,13 +209,13 @@ func TestConcurrentAttemptWaitsForTheFirst(t *testing.T) {
 			f := newFixture(t)
 			f.store.options.Isolation, f.store.options.IdleTimeout = level, kerneltest.Timeout
 			held, first := ticket{1, 1, 1, "holder"}, f.beginTx()
-			require.NoError(t, f.store.useTicket(f.ctx, first, held))
+			settings := f.useTicket(first, held)
 			secondErr := make(chan error)
 			go func() { secondErr <- f.tryTicket(held) }()
 			kerneltest.WaitUntil(t, "the second attempt waits", func() bool {
 				return f.queryInt(`SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'transactionid'`) == 1
 			})
-			require.NoError(t, saveResponse(f.ctx, first, held, []byte("7")))
+			require.NoError(t, f.store.saveResponse(f.ctx, first, held, settings, []byte("7")))
 			require.NoError(t, first.Commit())
 			require.Error(t, <-secondErr)
 			response, isCommitted, err := f.store.settleTicket(f.ctx, held)
@@ -224,7 +231,7 @@ func TestTransactionOfPausedNodeIsEnded(t *testing.T) {
 	f := newFixture(t)
 	f.store.options.IdleTimeout = 50 * time.Millisecond
 	held, paused := ticket{1, 1, 1, "holder"}, f.beginTx()
-	require.NoError(t, f.store.useTicket(f.ctx, paused, held))
+	f.useTicket(paused, held)
 	_, isCommitted, err := f.store.settleTicket(f.ctx, held)
 	require.NoError(t, err)
 	assert.False(t, isCommitted)
@@ -233,11 +240,11 @@ func TestTransactionOfPausedNodeIsEnded(t *testing.T) {
 
 func TestCommitWaitsForTheDisk(t *testing.T) {
 	f := newFixture(t)
-	for configured, expected := range map[string]string{"off": "on", "remote_apply": "remote_apply"} {
+	for configured, expected := range map[string]string{"off": "on", "local": "on", "remote_write": "on", "remote_apply": "remote_apply"} {
 		tx := f.beginTx()
 		_, err := tx.ExecContext(f.ctx, `SET LOCAL synchronous_commit = `+configured)
 		require.NoError(t, err)
-		require.NoError(t, f.store.useTicket(f.ctx, tx, ticket{1, 1, 1, "holder"}))
+		f.useTicket(tx, ticket{1, 1, 1, "holder"})
 		var actual string
 		require.NoError(t, tx.QueryRowContext(f.ctx, `SHOW synchronous_commit`).Scan(&actual))
 		assert.Equal(t, expected, actual)

@@ -3,6 +3,7 @@ package callkernelpg
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -12,11 +13,12 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/node"
 )
 
-// kernelSchema has the tables in the instance's own database.
+// kernelSchema has the tables in the instance's own database. callkernelpg_incarnation has the incarnation that committed the latest batch.
 const kernelSchema = `
 CREATE TABLE IF NOT EXISTS callkernelpg_slots (
 	slot INTEGER PRIMARY KEY, incarnation INTEGER NOT NULL, sequence INTEGER NOT NULL, holder TEXT UNIQUE, is_lost INTEGER NOT NULL DEFAULT 0);
 CREATE TABLE IF NOT EXISTS callkernelpg_relay (id INTEGER PRIMARY KEY, batch INTEGER NOT NULL, load_count INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS callkernelpg_incarnation (id INTEGER PRIMARY KEY, incarnation INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS callkernelpg_calls (id TEXT PRIMARY KEY, call_id TEXT NOT NULL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS callkernelpg_results (
 	position INTEGER PRIMARY KEY, failure_count INTEGER NOT NULL DEFAULT 0, retry_at INTEGER NOT NULL DEFAULT 0, content BLOB NOT NULL);
@@ -36,6 +38,11 @@ type Attachment struct {
 	hooks map[string]resultHook
 	// resultAdded wakes the delivery of results.
 	resultAdded base.Signal
+	gate        cancelGate
+	// synchronizedIncarnation is the kernel's incarnation once PostgreSQL's cursor has had it, and 0 before.
+	synchronizedIncarnation atomic.Int64
+	// needsReconciliation is set once a side is known to have lost commits.
+	needsReconciliation atomic.Bool
 }
 
 // Attach prepares k, in NodeConfig.Setup or before [callkernel.Kernel.Start], without a request to PostgreSQL. Call it on every instance
@@ -60,6 +67,7 @@ func (s *Store) Attach(ctx context.Context, k *callkernel.Kernel) (*Attachment, 
 	a := &Attachment{
 		store: s, kernel: k, runtime: runtime, logger: runtime.GetLogger(), hooks: map[string]resultHook{}, resultAdded: s.scheduler.NewSignal(),
 	}
+	runtime.RegisterSendGate(a.admitCall)
 	s.scheduler.Go(a.runTasks)
 	return a, nil
 }
@@ -74,12 +82,15 @@ func (a *Attachment) runTasks() {
 			return
 		}
 	}
+	s.Go(func() { a.store.watchServer(ctx) })
 	if a.runtime.IsScheduleOwner() {
+		s.Go(func() { a.repeatTask(ctx, "read the cancels", a.checkCancels) })
 		s.Go(func() { a.repeatTask(ctx, "relay the calls", (&relay{Attachment: a}).runRound) })
 		s.Go(func() { a.repeatTask(ctx, "deliver the results", (&delivery{Attachment: a}).runRound) })
+		s.Go(func() { a.repeatTask(ctx, "check the pending calls", (&reconciliation{Attachment: a}).runRound) })
 		s.Go(func() { a.repeatTask(ctx, "delete the expired calls", a.pruneCalls) })
-		s.waitUntilClosed(a.kernel.Done(), 0)
 	}
+	s.waitUntilClosed(a.kernel.Done(), 0)
 }
 
 // repeatTask calls runRound until ctx ends, with a backoff after errors.

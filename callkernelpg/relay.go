@@ -24,6 +24,7 @@ type cursor struct{ incarnation, batch int64 }
 // PostgreSQL forms batch N+1 once, from any rows that are visible, so transactions can commit in any order. The same statement deletes the
 // rows of batch N, and needs a relay whose kernel has committed N. The kernel commits a batch only together with the step of its own number
 // from N to N+1. So each side refuses a repetition by one counter, and a deposed leader's relay can only form the batch that is due.
+// A relay commits only a batch whose row it has itself written, since a visible batch may not have reached the synchronous standby.
 type relay struct {
 	*Attachment
 	// committed is the kernel's latest batch, or zero if that has to be read again.
@@ -33,10 +34,11 @@ type relay struct {
 // outboxEntry is a call, or a cancel if options is nil.
 type outboxEntry struct {
 	id               ID
+	method           string
 	options, request []byte
 	// isCancelled says that a cancel of the call follows in the outbox.
 	isCancelled bool
-	// callID is set once the result is in PostgreSQL.
+	// callID is that of the call which a cancel stops. It is zero if the call is in the same batch, or the kernel lacks it.
 	callID callkernel.CallID
 }
 
@@ -46,17 +48,20 @@ func (r *relay) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch next := (cursor{r.committed.incarnation, r.committed.batch + 1}); stored {
+	var isWritten bool
+	next := cursor{r.committed.incarnation, r.committed.batch + 1}
+	switch stored {
 	case r.committed:
-		if isFormed, err := r.formBatch(ctx); err != nil || !isFormed {
-			return err
-		}
-		fallthrough
+		isWritten, err = r.formBatch(ctx)
 	case next:
-		return r.commitBatch(ctx, next)
+		isWritten, err = r.confirmBatch(ctx, next)
 	default:
 		return r.synchronizeCursors(ctx, stored)
 	}
+	if err != nil || !isWritten {
+		return err
+	}
+	return r.commitBatch(ctx, next)
 }
 
 // waitForOutbox returns PostgreSQL's cursor once the outbox has a row, or the cursor differs from the kernel's.
@@ -91,40 +96,55 @@ func (r *relay) formBatch(ctx context.Context) (isFormed bool, _ error) {
 		r.store.service, r.committed.incarnation, r.committed.batch, maxBatchRows, maxBatchBytes)
 }
 
+// confirmBatch rewrites a batch that an earlier round has formed. It returns false if that is no longer the latest.
+func (r *relay) confirmBatch(ctx context.Context, formed cursor) (isConfirmed bool, _ error) {
+	return r.store.runStatement(ctx, []any{new(string)},
+		`UPDATE callkernel_relays SET batch = batch WHERE service = $1 AND incarnation = $2 AND batch = $3 RETURNING `+requireSync,
+		r.store.service, formed.incarnation, formed.batch)
+}
+
+// readBatch returns nil if formed is not the latest batch, which differs from an empty one.
 func (r *relay) readBatch(ctx context.Context, formed cursor) (entries []outboxEntry, _ error) {
-	ctx, cancel := r.store.scheduler.withTimeout(ctx, statementTimeout)
-	defer cancel()
 	// OFFSET 0 keeps the planner from a join by a scan, which the statistics of a table that is usually empty can suggest.
 	err := queryRows(ctx, r.store.db, func(rows *sql.Rows) error {
 		var entry outboxEntry
-		err := rows.Scan(&entry.id, &entry.options, &entry.request, &entry.callID, &entry.isCancelled)
-		entries = append(entries, entry)
+		var callID string
+		err := rows.Scan(&entry.id, &entry.method, &entry.options, &entry.request, &callID, &entry.isCancelled)
+		if entry.callID.UnmarshalText([]byte(callID)) != nil { // An operator can write any text there.
+			entry.callID = callkernel.CallID{}
+		}
+		if entry.id != "" {
+			entries = append(entries, entry)
+		} else if entries == nil {
+			entries = []outboxEntry{}
+		}
 		return err
-	}, `SELECT o.id::text, o.options, CASE WHEN o.options IS NOT NULL THEN c.request END, c.call_id,
-			EXISTS (SELECT FROM callkernel_outbox WHERE id = o.id AND options IS NULL OFFSET 0)
-		FROM callkernel_outbox o, LATERAL (SELECT request, call_id FROM callkernel_calls WHERE id = o.id OFFSET 0) c
-		WHERE o.service = $1
-			AND o.position = ANY ((SELECT positions FROM callkernel_relays WHERE service = $1 AND incarnation = $2 AND batch = $3)::bigint[])
-		ORDER BY o.position`, r.store.service, formed.incarnation, formed.batch)
+	}, `SELECT coalesce(e.id::text, ''), coalesce(e.method, ''), e.options, e.request, coalesce(e.call_id, ''), coalesce(e.is_cancelled, false)
+		FROM callkernel_relays r LEFT JOIN LATERAL (
+			SELECT o.position, o.id, c.method, o.options, CASE WHEN o.options IS NOT NULL THEN c.request END AS request, c.call_id,
+				EXISTS (SELECT FROM callkernel_outbox WHERE id = o.id AND options IS NULL OFFSET 0) AS is_cancelled
+			FROM callkernel_outbox o, LATERAL (SELECT method, request, call_id FROM callkernel_calls WHERE id = o.id OFFSET 0) c
+			WHERE o.service = $1 AND o.position = ANY (r.positions) OFFSET 0) e ON true
+		WHERE r.service = $1 AND r.incarnation = $2 AND r.batch = $3
+		ORDER BY e.position`, r.store.service, formed.incarnation, formed.batch)
 	return entries, err
 }
 
 func (r *relay) commitBatch(ctx context.Context, formed cursor) error {
-	entries, err := r.readBatch(ctx, formed)
+	entries, err := runLimited(ctx, r.store, func(ctx context.Context) ([]outboxEntry, error) { return r.readBatch(ctx, formed) })
+	if err == nil {
+		err = r.findCancelledCalls(ctx, entries)
+	}
 	if err != nil {
 		return err
 	}
 	r.committed = cursor{}
 	if err := r.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
-		if int64((*engine.Tx)(tx).GetIncarnation()) != formed.incarnation {
-			return errors.New("the instance has been recovered meanwhile")
-		}
-		result, err := tx.ExecContext(ctx, `UPDATE callkernelpg_relay SET batch = ?1 WHERE batch = ?1 - 1`, formed.batch)
-		if err != nil {
+		if err := advanceCursor(ctx, tx, formed); err != nil {
 			return err
 		}
-		if rowCount, err := result.RowsAffected(); err != nil || rowCount == 0 {
-			return errors.Join(err, fmt.Errorf("batch %d does not follow the kernel's latest", formed.batch))
+		if entries == nil {
+			return fmt.Errorf("PostgreSQL no longer has batch %d as its latest", formed.batch)
 		}
 		for _, entry := range entries {
 			if entry.options == nil {
@@ -144,6 +164,23 @@ func (r *relay) commitBatch(ctx context.Context, formed cursor) error {
 	return nil
 }
 
+// advanceCursor fails unless formed follows the kernel's latest batch.
+func advanceCursor(ctx context.Context, tx *callkernel.Tx, formed cursor) error {
+	if int64((*engine.Tx)(tx).GetIncarnation()) != formed.incarnation {
+		return errors.New("the instance has been recovered meanwhile")
+	}
+	result, err := tx.ExecContext(ctx, `UPDATE callkernelpg_relay SET batch = ?1 WHERE batch = ?1 - 1`, formed.batch)
+	if err != nil {
+		return err
+	}
+	if rowCount, err := result.RowsAffected(); err != nil || rowCount == 0 {
+		return errors.Join(err, fmt.Errorf("batch %d does not follow the kernel's latest", formed.batch))
+	}
+	_, err = tx.ExecContext(ctx, `INSERT INTO callkernelpg_incarnation VALUES (1, ?1)
+		ON CONFLICT (id) DO UPDATE SET incarnation = ?1 WHERE incarnation <> ?1`, formed.incarnation)
+	return err
+}
+
 // isRefusal reports whether err is caused by a call itself, as opposed to the state of the instance.
 func isRefusal(err error) bool {
 	code := base.GetCode(err)
@@ -155,19 +192,9 @@ func isUnknownCall(err error) bool {
 }
 
 func (r *relay) makeCall(ctx context.Context, tx *callkernel.Tx, entry outboxEntry) error {
-	var call protocol.CallRequest
-	decoder := binenc.NewDecoder(entry.options)
-	if codeOptions(&decoder, &call); decoder.Err() != nil {
-		return fmt.Errorf("decode callkernel_outbox.options: %w", decoder.Err())
-	}
-	if call.Labels == nil {
-		call.Labels = map[string]string{}
-	}
-	call.Payload, call.Labels[Label] = entry.request, string(entry.id)
-	call.RequiresResultHook, call.IgnoresBacklogLimit = true, true
-	callID, err := (*engine.Tx)(tx).CallWithoutInterceptor(&call)
+	callID, err := draftCall(tx, entry)
 	if isRefusal(err) {
-		refused := storedCall{ID: entry.id, Method: call.Method.String(), State: base.StateFailed}
+		refused := storedCall{ID: entry.id, Method: entry.method, State: base.StateFailed}
 		refused.setError(protocol.ConvertHandlerError(err))
 		err = r.addResult(ctx, tx, pendingResult{storedCall: refused})
 	} else if err == nil && entry.isCancelled { // The call is then never sent.
@@ -179,16 +206,26 @@ func (r *relay) makeCall(ctx context.Context, tx *callkernel.Tx, entry outboxEnt
 	return err
 }
 
-func cancelCall(ctx context.Context, tx *callkernel.Tx, entry outboxEntry) error {
-	err := tx.QueryRowContext(ctx, `SELECT nullif(call_id, '') FROM callkernelpg_calls WHERE id = ?`, string(entry.id)).Scan(&entry.callID)
-	if err != nil && !errors.Is(err, sql.ErrNoRows) {
-		return err
+func draftCall(tx *callkernel.Tx, entry outboxEntry) (callkernel.CallID, error) {
+	var call protocol.CallRequest
+	decoder := binenc.NewDecoder(entry.options)
+	if codeOptions(&decoder, &call); decoder.Err() != nil {
+		return callkernel.CallID{}, base.Errorf(base.CodeInvalidArgument,
+			"the call was not sent, because its column callkernel_outbox.options cannot be decoded: %s", decoder.Err().Error())
 	}
-	if entry.callID.IsZero() {
-		return nil
+	if call.Labels == nil {
+		call.Labels = map[string]string{}
 	}
-	if _, err = tx.Cancel(ctx, entry.callID); isUnknownCall(err) {
-		return nil
+	call.Payload, call.Labels[Label] = entry.request, string(entry.id)
+	call.RequiresResultHook, call.IgnoresBacklogLimit = true, true
+	return (*engine.Tx)(tx).CallWithoutInterceptor(&call)
+}
+
+// readCallID returns the kernel's id of a call whose result is not known to be in PostgreSQL. That is zero if the kernel has refused it.
+func readCallID(ctx context.Context, tx *callkernel.Tx, id ID) (callID callkernel.CallID, isHeld bool, _ error) {
+	err := tx.QueryRowContext(ctx, `SELECT nullif(call_id, '') FROM callkernelpg_calls WHERE id = ?`, string(id)).Scan(&callID)
+	if errors.Is(err, sql.ErrNoRows) {
+		return callID, false, nil
 	}
-	return err
+	return callID, err == nil, err
 }

@@ -5,13 +5,15 @@ import (
 	"database/sql"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
 
 	"github.com/gulmarfreight/callkernel"
-	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 )
@@ -19,6 +21,8 @@ import (
 const (
 	// maxHookDelay bounds the backoff of a result whose delivery fails, and hookTimeout its transaction.
 	maxHookDelay, hookTimeout = 30 * time.Second, 30 * time.Second
+	// shortLockTimeout frees the transaction of a hook that waits for a lock of the application.
+	shortLockTimeout = "250ms"
 	// pruneInterval is the period of pruneCalls, unless Options.Retention is less.
 	pruneInterval = time.Minute
 	maxPrunedRows = 5000
@@ -30,7 +34,8 @@ type resultHook func(ctx context.Context, tx *sql.Tx, call *storedCall) error
 //
 // onResult may be nil. Otherwise it commits exactly once for each such call and for each of its re-drives, in the transaction that writes
 // the result. It can run more than once, and must not commit tx. After an error, or after 30 seconds, its work is discarded and retried
-// without limit, and the call stays pending. Results arrive in any order.
+// without limit, and the call stays pending. Results arrive in any order. So that it delays no other result, a statement of onResult
+// usually fails after it has waited 250 ms for a lock. Some of its retries wait without that limit.
 func Relay[Req, Resp any](
 	a *Attachment, method *callkernel.Method[Req, Resp], onResult func(ctx context.Context, tx *sql.Tx, result Result[Req, Resp]) error,
 ) {
@@ -56,6 +61,10 @@ type pendingResult struct {
 
 	position     int64
 	failureCount int
+	// content is the JSON of the row, which identifies that together with position.
+	content []byte
+	// mayWaitForLocks exempts the current delivery from shortLockTimeout.
+	mayWaitForLocks bool
 	// err is that of the latest delivery.
 	err error
 }
@@ -64,6 +73,24 @@ func (c *storedCall) setError(err *base.Error) {
 	if err != nil { // A text of PostgreSQL cannot have a zero byte.
 		c.ErrorCode, c.ErrorMessage = base.Code(strings.ReplaceAll(string(err.Code), "\x00", "\uFFFD")), strings.ReplaceAll(err.Message, "\x00", "\uFFFD")
 	}
+}
+
+// escapeError replaces each character outside ASCII in the error of c, and reports whether it had one.
+func (c *storedCall) escapeError() bool {
+	escapeText := func(text string) string {
+		var escaped strings.Builder
+		for _, character := range text {
+			if character < utf8.RuneSelf {
+				escaped.WriteRune(character)
+			} else {
+				escaped.WriteString(strings.Trim(strconv.QuoteRuneToASCII(character), "'"))
+			}
+		}
+		return escaped.String()
+	}
+	code, message := c.ErrorCode, c.ErrorMessage
+	c.ErrorCode, c.ErrorMessage = base.Code(escapeText(string(code))), escapeText(message)
+	return c.ErrorCode != code || c.ErrorMessage != message
 }
 
 // saveResult is the kernel's result hook of a relayed method.
@@ -80,7 +107,9 @@ func (a *Attachment) saveResult(ctx context.Context, engineTx *engine.Tx, call *
 		result.setError(call.Error)
 	}
 	if !options.Redrives.IsZero() {
-		result.ID, result.Redrives, result.Request = newID(), result.ID, call.Request.Data
+		// A recovered kernel runs this hook again, and must arrive at the same row.
+		redriveID := uuid.NewSHA1(uuid.MustParse(id), []byte(call.ID.String()))
+		result.ID, result.Redrives, result.Request = ID(redriveID.String()), result.ID, call.Request.Data
 		t, err := acquireTicket(ctx, tx, string(result.ID))
 		if result.Ticket = &t; err != nil {
 			return err
@@ -98,143 +127,26 @@ func (a *Attachment) addResult(ctx context.Context, tx *callkernel.Tx, result pe
 	return err
 }
 
-// delivery writes the kernel's results to PostgreSQL. A repetition finds the call's row finished or deleted, and changes nothing.
-type delivery struct {
-	*Attachment
-	// attempted has the results whose delivery the kernel has yet to record.
-	attempted []*pendingResult
-	warnings  warningLimit
-}
+// forceWrite makes a transaction that has changed nothing wait for the synchronous standby, which then also has each commit that the
+// transaction has seen. No ticket has the incarnation 0. The rest of a query and forceWriteSuffix must follow.
+const forceWrite, forceWriteSuffix = `INSERT INTO callkernel_slots (incarnation, slot, sequence, holder, outcome)
+	SELECT 0, 0, 0, '', 'voided' FROM ` + requireSync, ` ON CONFLICT (incarnation, slot) DO UPDATE SET sequence = 0`
 
-func (d *delivery) runRound(ctx context.Context) error {
-	if err := d.store.waitUntilReachable(ctx); err != nil {
-		return err
-	}
-	attempted, s := d.attempted, d.store.scheduler
-	d.attempted = nil // After a commit with an unknown outcome, their positions may belong to other results.
-	var due []*pendingResult
-	var nextRetryAt sql.NullInt64
-	if err := d.kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-		for _, result := range attempted {
-			if err := result.recordDelivery(ctx, tx, s.getTime()); err != nil {
-				return err
-			}
-		}
-		if due, err = listDueResults(ctx, tx, s.getTime()); err != nil {
-			return err
-		}
-		return tx.QueryRowContext(ctx, `SELECT min(retry_at) FROM callkernelpg_results`).Scan(&nextRetryAt)
-	}); err != nil {
-		return err
-	}
-	switch {
-	case len(due) > 0:
-		d.deliverResults(ctx, due)
-		d.attempted = due
-	case nextRetryAt.Valid:
-		s.waitForSignal(ctx, d.resultAdded, min(maxHookDelay, time.UnixMilli(nextRetryAt.Int64).Sub(s.getTime())))
-	default:
-		s.waitForSignal(ctx, d.resultAdded, maxHookDelay)
-	}
-	return nil
-}
-
-// listDueResults also returns a result whose retry is too far ahead, as after a step of the clock.
-func listDueResults(ctx context.Context, tx *callkernel.Tx, now time.Time) (results []*pendingResult, _ error) {
-	rows, err := tx.QueryContext(ctx, `SELECT position, failure_count, content FROM callkernelpg_results WHERE retry_at BETWEEN 1 AND ?1
-		UNION ALL SELECT position, failure_count, content FROM callkernelpg_results WHERE retry_at > ?2 LIMIT ?3 / 10`,
-		now.UnixMilli(), now.Add(2*maxHookDelay).UnixMilli(), maxBatchRows)
-	if err == nil {
-		results, err = appendResults(results, rows)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if rows, err = tx.QueryContext(ctx, `SELECT position, failure_count, content FROM callkernelpg_results WHERE retry_at = 0 LIMIT ?`,
-		maxBatchRows); err != nil {
-		return nil, err
-	}
-	return appendResults(results, rows)
-}
-
-func appendResults(results []*pendingResult, rows *sql.Rows) ([]*pendingResult, error) {
-	defer rows.Close()
-	for byteCount := 0; byteCount < maxBatchBytes && rows.Next(); {
-		var content []byte
-		result := new(pendingResult)
-		if err := rows.Scan(&result.position, &result.failureCount, &content); err != nil {
-			return nil, err
-		}
-		if err := json.Unmarshal(content, result); err != nil {
-			return nil, err
-		}
-		results, byteCount = append(results, result), byteCount+len(content)
-	}
-	return results, rows.Err()
-}
-
-func (r *pendingResult) recordDelivery(ctx context.Context, tx *callkernel.Tx, now time.Time) error {
-	if r.err != nil {
-		retryAt := now.Add(min(minRetryDelay<<min(r.failureCount, 16), maxHookDelay))
-		_, err := tx.ExecContext(ctx, `UPDATE callkernelpg_results SET failure_count = failure_count + 1, retry_at = ? WHERE position = ?`,
-			retryAt.UnixMilli(), r.position)
-		return err
-	}
-	if _, err := tx.ExecContext(ctx, `DELETE FROM callkernelpg_results WHERE position = ?`, r.position); err != nil {
-		return err
-	}
-	if r.Ticket != nil {
-		return r.Ticket.releaseSlot(ctx, tx)
-	}
-	_, err := tx.ExecContext(ctx, `DELETE FROM callkernelpg_calls WHERE id = ?`, string(r.ID))
+// deliverInOneStatement takes results without a hook or a ticket.
+func (d *delivery) deliverInOneStatement(ctx context.Context, results []*pendingResult) error {
+	_, err := d.store.runStatement(ctx, []any{new(int)}, `WITH finished AS (`+finishCalls+` RETURNING 1),
+		forced AS (`+forceWrite+` WHERE NOT EXISTS (SELECT FROM finished)`+forceWriteSuffix+`)
+		SELECT count(*) FROM finished`, encodeResults(results...), d.store.formatIdleTimeout(), shortLockTimeout)
 	return err
 }
 
-// deliverResults sets the err of each. Those without a hook share one statement.
-func (d *delivery) deliverResults(ctx context.Context, results []*pendingResult) {
-	var deliveries []func()
-	var shared []*pendingResult
-	for _, result := range results {
-		switch hook, isRelayed := d.hooks[result.Method]; {
-		case !isRelayed:
-			result.err = fmt.Errorf("the kernel's setup does not pass %s to callkernelpg.Relay", result.Method)
-		case hook == nil && result.Ticket == nil && result.failureCount == 0:
-			shared = append(shared, result)
-		default:
-			deliveries = append(deliveries, func() { result.err = d.deliverInTransaction(ctx, result, hook) })
-		}
-	}
-	if len(shared) > 0 {
-		deliveries = slices.Insert(deliveries, 0, func() { d.deliverInOneStatement(ctx, shared) })
-	}
-	// No delivery is skipped once ctx has ended, since each has to set its error.
-	_ = archive.RunForEach(context.WithoutCancel(ctx), d.store.scheduler, len(deliveries), d.store.options.MaxTransactions,
-		func(_ context.Context, index int) error {
-			deliveries[index]()
-			return nil
-		})
-	for _, result := range results {
-		if result.err == nil || ctx.Err() != nil {
-			continue
-		}
-		if d.store.mayBeUnreachable.Store(true); d.warnings.admitWarning(d.store.scheduler) {
-			d.logger.Warn("a result was not written to PostgreSQL, and is retried", "method", result.Method, "id", result.ID, "error", result.err)
-		}
-	}
-}
-
-func (d *delivery) deliverInOneStatement(ctx context.Context, results []*pendingResult) {
-	_, err := d.store.runStatement(ctx, []any{new(int)}, `WITH finished AS (`+finishCalls+` RETURNING 1) SELECT count(*) FROM finished`,
-		encodeResults(results...), d.store.formatIdleTimeout())
-	for _, result := range results {
-		result.err = err
-	}
-}
-
-// resultRows are those of the JSON from encodeResults in $1. They also apply the settings of the transaction, with $2.
+// resultRows are those of the JSON from encodeResults in $1. They also apply the settings of the transaction: the idle timeout in $2,
+// and the lock timeout in $3, unless that is 0 or the server has a shorter one.
 var resultRows = `jsonb_to_recordset($1::text::jsonb)
 	AS r (id uuid, method text, call_id text, state text, request text, response text, error_code text, error_message text, redrives uuid), ` +
-	formatSettings("$2") + ` AS idle_timeout`
+	formatSettings("$2") + ` AS idle_timeout,
+	current_setting('lock_timeout') AS configured, set_config('lock_timeout',
+		CASE WHEN $3::text = '0' OR configured::interval BETWEEN '1ms' AND $3::text::interval THEN configured ELSE $3::text END, true) AS lock_timeout`
 
 var finishCalls = `UPDATE callkernel_calls c SET state = r.state, call_id = r.call_id, response = decode(r.response, 'base64'),
 		error_code = r.error_code, error_message = r.error_message, finished_at = now()
@@ -249,38 +161,62 @@ func encodeResults(results ...*pendingResult) string {
 func (d *delivery) deliverInTransaction(ctx context.Context, result *pendingResult, hook resultHook) error {
 	ctx, cancel := d.store.scheduler.withTimeout(ctx, hookTimeout)
 	defer cancel()
-	err := d.store.runTransaction(ctx, func(tx *sql.Tx) (err error) {
-		call, isNew := result.storedCall, true
-		if result.Ticket == nil {
-			// Without $3, a plan that was cached while the table was small scans it.
-			isNew, err = queryRow(ctx, tx, []any{&call.Request}, finishCalls+` AND c.id = $3 RETURNING c.request`,
-				encodeResults(result), d.store.formatIdleTimeout(), string(result.ID))
-		} else {
-			err = d.insertRedrive(ctx, tx, result)
-		}
-		if err != nil || !isNew || hook == nil {
-			return err
-		}
-		return hook(ctx, tx, &call)
-	})
-	if errors.Is(err, errTicketIsUsed) {
-		return nil
+	runTransaction := func(copied pendingResult) error {
+		return d.store.runTransaction(ctx, func(ctx context.Context, tx *sql.Tx) error { return d.writeResult(ctx, tx, &copied, hook) })
+	}
+	err := runTransaction(*result)
+	if escaped := *result; slices.Contains(encodingErrorStates, getSQLState(err)) && escaped.escapeError() {
+		return runTransaction(escaped)
 	}
 	return err
 }
 
-func (d *delivery) insertRedrive(ctx context.Context, tx *sql.Tx, result *pendingResult) error {
-	if err := d.store.useTicket(ctx, tx, *result.Ticket); err != nil {
-		return err
+// encodingErrorStates are those with which PostgreSQL refuses a character that the encoding of the database lacks.
+var encodingErrorStates = []string{"22P05", "22021", "0A000"}
+
+func (d *delivery) writeResult(ctx context.Context, tx *sql.Tx, result *pendingResult, hook resultHook) (err error) {
+	var isNew bool
+	call, lockTimeout := result.storedCall, shortLockTimeout
+	if result.mayWaitForLocks {
+		lockTimeout = "0"
 	}
-	if _, err := tx.ExecContext(ctx, `INSERT INTO callkernel_calls
+	if result.Ticket == nil {
+		// Without $4, a plan that was cached while the table was small scans it.
+		isNew, err = d.store.queryInTransaction(ctx, tx, []any{&call.Request}, finishCalls+` AND c.id = $4 RETURNING c.request`,
+			encodeResults(result), d.store.formatIdleTimeout(), lockTimeout, string(result.ID))
+	} else {
+		isNew, err = d.insertRedrive(ctx, tx, result, lockTimeout)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !isNew:
+		_, err = d.store.queryInTransaction(ctx, tx, nil, forceWrite+`, set_config('idle_in_transaction_session_timeout', $1, true) AS idle_timeout`+
+			forceWriteSuffix, d.store.formatIdleTimeout())
+		return err
+	case hook == nil:
+		return nil
+	}
+	return hook(ctx, tx, &call)
+}
+
+// insertRedrive returns false if the result has been delivered: with its ticket, or before a recovery of the kernel with another one.
+func (d *delivery) insertRedrive(ctx context.Context, tx *sql.Tx, result *pendingResult, lockTimeout string) (isNew bool, _ error) {
+	settings, err := d.store.useTicket(ctx, tx, *result.Ticket)
+	if errors.Is(err, errTicketIsUsed) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if isNew, err = d.store.queryInTransaction(ctx, tx, []any{new(int)}, `INSERT INTO callkernel_calls
 			(id, service, method, request, state, call_id, response, error_code, error_message, redrives, finished_at)
-		SELECT id, $3::text, method, decode(coalesce(request, ''), 'base64'), state, call_id, decode(response, 'base64'), error_code, error_message,
+		SELECT id, $4::text, method, decode(coalesce(request, ''), 'base64'), state, call_id, decode(response, 'base64'), error_code, error_message,
 			redrives, now()
-		FROM `+resultRows, encodeResults(result), d.store.formatIdleTimeout(), d.store.service); err != nil {
-		return err
+		FROM `+resultRows+` ON CONFLICT (id) DO NOTHING RETURNING 1`,
+		encodeResults(result), d.store.formatIdleTimeout(), lockTimeout, d.store.service); err != nil {
+		return false, err
 	}
-	return saveResponse(ctx, tx, *result.Ticket, nil)
+	return isNew, d.store.saveResponse(ctx, tx, *result.Ticket, settings, nil)
 }
 
 // pruneCalls deletes some expired rows, and waits for the next time if no others are left. A cancel needs the row of a failed call for

@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -31,13 +32,16 @@ const (
 	minPollInterval = time.Millisecond
 	// The delay after an error doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, time.Second
-	// requireSync is an expression that makes the commit of its transaction wait for the disk. It keeps a stronger setting.
-	requireSync = `set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)`
+	// requireSync is an expression that makes the commit of its transaction wait for the disks of the server and of its synchronous
+	// standbys. It keeps the only stronger setting.
+	requireSync = `set_config('synchronous_commit',
+		CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)`
 )
 
 // Options configures a [Store]. The zero value of each field selects its default.
 type Options struct {
-	// MaxTransactions bounds the concurrent transactions of handlers and result hooks in this process. Default: 16.
+	// MaxTransactions bounds the concurrent transactions of handlers and result hooks in this process. Hooks use at most three
+	// quarters of them. Default: 16.
 	MaxTransactions int
 	// Isolation is the level of those transactions. Default: that of the database.
 	Isolation sql.IsolationLevel
@@ -67,10 +71,12 @@ type Store struct {
 	outboxWritten base.Signal
 	// mayBeUnreachable is set from a failed statement until a successful ping.
 	mayBeUnreachable atomic.Bool
+	monitor          serverMonitor
 }
 
 // Open returns the Store of service in db, which must lead to the primary server. It creates the tables in the first schema of the search
-// path unless they exist. Services can share them. A process that only makes calls needs no node.
+// path unless they exist there. It refuses tables in a later schema, which may belong to another deployment. Services can share them.
+// A process that only makes calls needs no node.
 func Open(ctx context.Context, db *sql.DB, service string, options Options) (*Store, error) {
 	if err := base.ValidateName("service", service); err != nil {
 		return nil, err
@@ -103,15 +109,19 @@ func (s *Store) createTables(ctx context.Context) error {
 		return err
 	}
 	// Unlike to_regclass, this reads no cache of the session, which the wait for the lock may have outdated.
-	var exists bool
-	if err := tx.QueryRowContext(ctx, `SELECT EXISTS (SELECT FROM pg_tables
-		WHERE tablename = 'callkernel_schema' AND schemaname = ANY (current_schemas(false)))`).Scan(&exists); err != nil {
+	var ownSchema, tableSchema string
+	if err := tx.QueryRowContext(ctx, `SELECT coalesce(current_schema(), ''), coalesce((SELECT schemaname FROM pg_tables
+		WHERE tablename = 'callkernel_schema' AND schemaname = ANY (current_schemas(false))
+		ORDER BY array_position(current_schemas(false), schemaname) LIMIT 1), '')`).Scan(&ownSchema, &tableSchema); err != nil {
 		return err
 	}
-	if !exists {
+	if tableSchema == "" {
 		if _, err := tx.ExecContext(ctx, Schema); err != nil {
 			return fmt.Errorf("create them, or run callkernelpg.Schema as a role that may: %w", err)
 		}
+	} else if tableSchema != ownSchema {
+		return base.Errorf(base.CodeInvalidArgument, "they are in schema %[1]q, but the search path begins with %[2]q, so they may belong to another "+
+			"deployment; if they belong to this one, put %[1]q first in search_path, and otherwise run callkernelpg.Schema in %[2]q", tableSchema, ownSchema)
 	}
 	var version int
 	if err := tx.QueryRowContext(ctx, `SELECT version FROM callkernel_schema`).Scan(&version); err != nil {
@@ -120,6 +130,11 @@ func (s *Store) createTables(ctx context.Context) error {
 	if version != schemaVersion {
 		return base.Errorf(base.CodeUnsupportedVersion, "they have version %d, but this release supports only version %d", version, schemaVersion)
 	}
+	var startTime string
+	if _, err := queryRow(ctx, tx, []any{&startTime}, readStartTime); err != nil {
+		return err
+	}
+	s.monitor.noteServer(startTime)
 	return tx.Commit()
 }
 
@@ -135,21 +150,37 @@ func (s *Store) formatIdleTimeout() string {
 // rollBack ignores the error, since an uncommitted transaction ends with its connection too.
 func rollBack(tx *sql.Tx) { _ = tx.Rollback() }
 
-// runTransaction commits the work of fn, which is code of the application. After an error, the transaction may have committed.
-func (s *Store) runTransaction(ctx context.Context, fn func(*sql.Tx) error) error {
+// runTransaction commits the work of fn, which includes code of the application, as one operation. After an error, the transaction may
+// have committed, and fn may still be running.
+func (s *Store) runTransaction(ctx context.Context, fn func(context.Context, *sql.Tx) error) error {
 	if err := s.transactions.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.transactions.Release(1)
-	tx, err := s.db.BeginTx(ctx, &sql.TxOptions{Isolation: s.options.Isolation})
-	if err != nil {
+	_, err := runOperation(ctx, s, func(ctx context.Context) (none struct{}, _ error) {
+		var tx *sql.Tx
+		if err := s.limitStatement(ctx, func() (err error) {
+			tx, err = s.db.BeginTx(ctx, &sql.TxOptions{Isolation: s.options.Isolation})
+			return err
+		}); err != nil {
+			return none, err
+		}
+		defer func() { _ = s.limitStatement(ctx, tx.Rollback) }() // An uncommitted transaction ends with its connection too.
+		if err := fn(ctx, tx); err != nil {
+			return none, err
+		}
+		return none, s.limitStatement(ctx, tx.Commit)
+	})
+	return err
+}
+
+// queryInTransaction is queryRow for a statement of the package in runTransaction.
+func (s *Store) queryInTransaction(ctx context.Context, tx *sql.Tx, targets []any, query string, args ...any) (found bool, err error) {
+	err = s.limitStatement(ctx, func() (err error) {
+		found, err = queryRow(ctx, tx, targets, query, args...)
 		return err
-	}
-	defer rollBack(tx)
-	if err := fn(tx); err != nil {
-		return err
-	}
-	return tx.Commit()
+	})
+	return found, err
 }
 
 // Querier is an *sql.DB, an *sql.Conn or an *sql.Tx.
@@ -182,21 +213,28 @@ func queryRow(ctx context.Context, querier Querier, targets []any, query string,
 }
 
 // runStatement is queryRow in a transaction of its own. That holds no lock while the server waits for this process.
-func (s *Store) runStatement(ctx context.Context, targets []any, query string, args ...any) (found bool, err error) {
-	statementCtx, cancel := s.scheduler.withTimeout(ctx, statementTimeout)
-	defer cancel()
-	if found, err = queryRow(statementCtx, s.db, targets, query, args...); err != nil && ctx.Err() == nil {
-		s.mayBeUnreachable.Store(true)
+func (s *Store) runStatement(ctx context.Context, targets []any, query string, args ...any) (found bool, _ error) {
+	copies := make([]any, len(targets)) // An abandoned operation must not write to targets.
+	for index, target := range targets {
+		copies[index] = reflect.New(reflect.TypeOf(target).Elem()).Interface()
 	}
-	return found, err
+	found, err := runLimited(ctx, s, func(ctx context.Context) (bool, error) { return queryRow(ctx, s.db, copies, query, args...) })
+	if err != nil {
+		if ctx.Err() == nil {
+			s.mayBeUnreachable.Store(true)
+		}
+		return false, err
+	}
+	for index, target := range targets {
+		reflect.ValueOf(target).Elem().Set(reflect.ValueOf(copies[index]).Elem())
+	}
+	return found, nil
 }
 
 // waitUntilReachable returns at once unless a statement has failed. It fails only once ctx has ended.
 func (s *Store) waitUntilReachable(ctx context.Context) error {
 	for delay := minRetryDelay; s.mayBeUnreachable.Load(); delay = min(2*delay, maxRetryDelay) {
-		pingCtx, cancel := s.scheduler.withTimeout(ctx, statementTimeout)
-		err := s.db.PingContext(pingCtx)
-		if cancel(); err == nil {
+		if _, err := runLimited(ctx, s, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.db.PingContext(ctx) }); err == nil {
 			s.mayBeUnreachable.Store(false)
 		} else if s.scheduler.sleep(ctx, delay); ctx.Err() != nil {
 			return fmt.Errorf("%w while PostgreSQL was unreachable: %s", context.Cause(ctx), err.Error())

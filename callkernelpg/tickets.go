@@ -76,28 +76,48 @@ func refuseTermination(ctx context.Context, tx *engine.Tx, id base.CallID) error
 	return err
 }
 
+// sessionSettings are those on which the package's statements depend, and which a handler may change for its own.
+type sessionSettings struct{ role, searchPath string }
+
+const readSessionSettings = `current_setting('role'), current_setting('search_path')`
+
 // useTicket must be the first statement of tx. It waits for any other transaction with t, and then fails if that has committed.
-func (s *Store) useTicket(ctx context.Context, tx *sql.Tx, t ticket) error {
-	return requireChangedRow(tx.ExecContext(ctx, `INSERT INTO callkernel_slots AS stored (incarnation, slot, sequence, holder, outcome)
+func (s *Store) useTicket(ctx context.Context, tx *sql.Tx, t ticket) (initial sessionSettings, _ error) {
+	isChanged, err := s.queryInTransaction(ctx, tx, []any{&initial.role, &initial.searchPath},
+		`INSERT INTO callkernel_slots AS stored (incarnation, slot, sequence, holder, outcome)
 		SELECT $1::bigint, $2::bigint, $3::bigint, $4::text, 'open' FROM `+formatSettings("$5")+` AS idle_timeout
 		ON CONFLICT (incarnation, slot) DO UPDATE SET sequence = excluded.sequence, holder = excluded.holder, outcome = 'open', response = NULL
-		WHERE stored.sequence < excluded.sequence`, t.Incarnation, t.Slot, t.Sequence, t.Holder, s.formatIdleTimeout()))
+		WHERE stored.sequence < excluded.sequence RETURNING `+readSessionSettings, t.Incarnation, t.Slot, t.Sequence, t.Holder, s.formatIdleTimeout())
+	return initial, requireChangedRow(isChanged, err)
 }
 
-// saveResponse must be the last statement of the transaction of useTicket.
-func saveResponse(ctx context.Context, tx *sql.Tx, t ticket, response []byte) error {
-	return requireChangedRow(tx.ExecContext(ctx, `UPDATE callkernel_slots SET outcome = 'committed', response = $4
-		WHERE incarnation = $1 AND slot = $2 AND sequence = $3 AND outcome = 'open'`, t.Incarnation, t.Slot, t.Sequence, response))
+// replaceSettings applies settings to the rest of tx, and returns the previous ones. PostgreSQL evaluates the columns from left to right.
+func (s *Store) replaceSettings(ctx context.Context, tx *sql.Tx, settings sessionSettings) (previous sessionSettings, _ error) {
+	_, err := s.queryInTransaction(ctx, tx, []any{&previous.role, &previous.searchPath, new(string), new(string)},
+		`SELECT `+readSessionSettings+`, set_config('role', $1, true), set_config('search_path', $2, true)`, settings.role, settings.searchPath)
+	return previous, err
 }
 
-func requireChangedRow(result sql.Result, err error) error {
+// saveResponse must follow all other work of the transaction of useTicket, which has returned initial. Deferred triggers keep the
+// settings of that work.
+func (s *Store) saveResponse(ctx context.Context, tx *sql.Tx, t ticket, initial sessionSettings, response []byte) error {
+	latest, err := s.replaceSettings(ctx, tx, initial)
 	if err != nil {
 		return err
 	}
-	if rowCount, err := result.RowsAffected(); err != nil || rowCount > 0 {
-		return err
+	err = requireChangedRow(s.queryInTransaction(ctx, tx, []any{new(string)}, `UPDATE callkernel_slots SET outcome = 'committed', response = $4
+		WHERE incarnation = $1 AND slot = $2 AND sequence = $3 AND outcome = 'open' RETURNING `+requireSync, t.Incarnation, t.Slot, t.Sequence, response))
+	if err == nil && latest != initial {
+		_, err = s.replaceSettings(ctx, tx, latest)
 	}
-	return errTicketIsUsed
+	return err
+}
+
+func requireChangedRow(isChanged bool, err error) error {
+	if err == nil && !isChanged {
+		return errTicketIsUsed
+	}
+	return err
 }
 
 // settleTicket waits for any transaction with t, and returns its response if it has committed. Otherwise it voids t, so that none ever

@@ -21,6 +21,17 @@ func (r *Run) DisableCancelWith(ctx context.Context, fn TxFunc) error {
 	}))
 }
 
+// SaveUnknownOutcomeWith records that the transaction of r may have committed although r will not be done, in one transaction with fn.
+func (r *Run) SaveUnknownOutcomeWith(ctx context.Context, fn TxFunc) error {
+	return r.apply(ctx, func() error {
+		err := r.engine.runFunction(ctx, fn)
+		if err == nil {
+			r.engine.machine.SaveUnknownOutcome(r.attempt)
+		}
+		return err
+	})
+}
+
 // ApplyIf is Apply in one transaction with check, unless that fails.
 func (e *Engine) ApplyIf(ctx context.Context, check TxFunc, change func(*protocol.Machine) error) error {
 	return e.Apply(ctx, func(machine *protocol.Machine) error {

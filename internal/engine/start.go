@@ -8,13 +8,15 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
-// Registration is a function of a method, or a schedule.
+// Registration is a function of a method, a schedule or a send gate.
 type Registration struct {
 	Name     base.MethodName
 	Policy   protocol.Policy
 	Function Function
 	// Schedule is set instead of the fields above for a schedule.
 	Schedule *protocol.Schedule
+	// SendGate is set instead of any field above.
+	SendGate protocol.SendGate
 	// Err is the error of the declaration, which Start reports.
 	Err error
 }
@@ -37,9 +39,13 @@ func (e *Engine) Start(ctx context.Context, registrations []Registration) error 
 func (e *Engine) applyRegistrations(registrations []Registration) error {
 	var errs []error
 	for _, r := range registrations {
-		if r.Err == nil && r.Schedule != nil {
+		switch {
+		case r.Err != nil:
+		case r.SendGate != nil:
+			e.machine.SetSendGate(r.SendGate)
+		case r.Schedule != nil:
 			r.Err = e.machine.RegisterSchedule(r.Schedule)
-		} else if r.Err == nil {
+		default:
 			r.Err = e.machine.Register(r.Name, r.Policy, r.Function)
 		}
 		errs = append(errs, r.Err)

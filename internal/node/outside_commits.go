@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
@@ -30,6 +31,11 @@ func (k *Kernel) TerminateRun(ctx context.Context, request *base.TerminateReques
 	})
 }
 
+// RegisterSendGate is Register for the only gate of the kernel.
+func (k *Kernel) RegisterSendGate(gate protocol.SendGate) {
+	k.addRegistration("Attach", engine.Registration{SendGate: gate})
+}
+
 // IsSetUp reports whether Start has been called, so that no registration follows.
 func (k *Kernel) IsSetUp() bool { return k.isSetUp.Load() }
 
@@ -37,6 +43,9 @@ func (k *Kernel) IsSetUp() bool { return k.isSetUp.Load() }
 func (k *Kernel) IsScheduleOwner() bool {
 	return k.Node.options.GetDirectory().GetScheduleOwner(k.Self.Service) == k.Self.Name
 }
+
+// GetLock returns the lock of the instance's service, or nil.
+func (k *Kernel) GetLock() *directory.Lock { return k.Node.getLock() }
 
 // GetLimits returns the node's limits, which must not be changed.
 func (k *Kernel) GetLimits() *base.Limits { return &k.Node.options.Limits }

@@ -38,6 +38,8 @@ type callDelivery struct {
 	canProveLoss bool
 	// isMissing says that its loss was proven, and that the resend is still due.
 	isMissing bool
+	// isHeld says that the SendGate has refused the call.
+	isHeld bool
 	// signals is nil unless a batch of signals is due or unanswered.
 	signals *signalDelivery
 }
@@ -78,7 +80,7 @@ func (m *Machine) deliverCall(c *call) {
 	case needsCancel && (d.sentOn != s || !d.sentCancel || isUnanswered):
 		m.sendCancel(c, s)
 	case d.sentOn != s:
-		if m.ensureCredit(c, s) {
+		if m.ensureCredit(c, s) && m.passesSendGate(c) {
 			m.sendCall(c, s)
 		}
 	case isUnanswered:

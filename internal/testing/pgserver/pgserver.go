@@ -43,6 +43,9 @@ func Create(settings ...string) (_ *Server, err error) {
 	} else if err != nil {
 		return nil, ErrNotInstalled
 	}
+	if program, err = filepath.EvalSymlinks(program); err != nil { // PATH may lack the other programs.
+		return nil, err
+	}
 	addresses, release, err := loopback.ReserveAddresses(1)
 	if err != nil {
 		return nil, err
@@ -66,21 +69,33 @@ func (s *Server) newCommand(program string, args ...string) *exec.Cmd {
 	return command
 }
 
-func (s *Server) initializeDirectory(settings []string) (err error) {
+func (s *Server) runProgram(program string, args ...string) error {
+	if output, err := s.newCommand(program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", program, err, output)
+	}
+	return nil
+}
+
+func (s *Server) createDirectory() (err error) {
 	if s.directory, err = os.MkdirTemp("", "callkernel-postgresql-"); err == nil && os.Geteuid() == 0 {
 		err = os.Chown(s.directory, unprivilegedID, unprivilegedID)
 	}
+	return err
+}
+
+func (s *Server) initializeDirectory(settings []string) error {
+	if err := s.createDirectory(); err != nil {
+		return err
+	}
+	if err := s.runProgram("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--locale=C"); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(s.directory, "postgresql.auto.conf"), os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	command := s.newCommand("initdb", "--no-sync", "--auth=trust", "--username=test", "--encoding=UTF8", "--locale=C")
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("initdb: %w: %s", err, output)
-	}
-	host, port, _ := net.SplitHostPort(s.address)
-	content := fmt.Sprintf("listen_addresses='%s'\nport=%s\nunix_socket_directories=''\nmax_connections=400\n%s\n",
-		host, port, strings.Join(settings, "\n"))
-	return os.WriteFile(filepath.Join(s.directory, "postgresql.auto.conf"), []byte(content), 0o600)
+	_, err = fmt.Fprintf(file, "unix_socket_directories=''\nmax_connections=400\n%s\n", strings.Join(settings, "\n"))
+	return errors.Join(err, file.Close())
 }
 
 // Start returns once the server accepts connections.
@@ -90,18 +105,30 @@ func (s *Server) Start() error {
 		return err
 	}
 	defer log.Close()
-	command := s.newCommand("postgres")
+	if os.Geteuid() == 0 { // TakeBackup copies the file.
+		if err := log.Chown(unprivilegedID, unprivilegedID); err != nil {
+			return err
+		}
+	}
+	host, port, _ := net.SplitHostPort(s.address)
+	command := s.newCommand("postgres", "-h", host, "-p", port)
 	command.Stdout, command.Stderr = log, log
 	if err := command.Start(); err != nil {
 		return err
 	}
 	s.process = command
+	if err := s.waitForStatement(`SELECT`); err != nil {
+		output, _ := os.ReadFile(log.Name()) // err is the cause.
+		return fmt.Errorf("PostgreSQL does not start: %w: %s", err, output)
+	}
+	return nil
+}
+
+// waitForStatement repeats statement until it succeeds.
+func (s *Server) waitForStatement(statement string) error {
 	for deadline := time.Now().Add(kerneltest.Timeout); ; time.Sleep(20 * time.Millisecond) {
-		if err = s.executeStatement(`SELECT`); err == nil {
-			return nil
-		} else if time.Now().After(deadline) {
-			output, _ := os.ReadFile(log.Name()) // err is the cause.
-			return fmt.Errorf("PostgreSQL does not start: %w: %s", err, output)
+		if err := s.executeStatement(statement); err == nil || time.Now().After(deadline) {
+			return err
 		}
 	}
 }
@@ -120,10 +147,10 @@ func (s *Server) formatURL(database string) string {
 	return "postgres://test@" + s.address + "/" + database + "?sslmode=disable"
 }
 
-// CreateDatabase returns the URL of an empty database.
-func (s *Server) CreateDatabase() (url string, _ error) {
+// CreateDatabase returns the URL of an empty database. options are those of CREATE DATABASE.
+func (s *Server) CreateDatabase(options ...string) (url string, _ error) {
 	name := fmt.Sprint("test_", s.databaseCount.Add(1))
-	return s.formatURL(name), s.executeStatement(`CREATE DATABASE ` + name)
+	return s.formatURL(name), s.executeStatement(`CREATE DATABASE ` + name + " " + strings.Join(options, " "))
 }
 
 // Crash ends all processes of the server at once, without a checkpoint or a flush of its log. The next Start recovers the data.

@@ -1,0 +1,79 @@
+package callkernelpg
+
+import (
+	"context"
+	"database/sql"
+	"sync/atomic"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+const (
+	// cancelCheckInterval is the least period of checkCancels, and a check is valid for maxCancelAge beyond the period.
+	cancelCheckInterval, maxCancelAge = 200 * time.Millisecond, 2 * time.Second
+	// maxListedCancels bounds the memory of a check. While the outbox has more cancels, no call is sent.
+	maxListedCancels = 100_000
+)
+
+// cancelGate lets the kernel send a relayed call only if a recent check has found no cancel of it in the outbox. Otherwise a call that
+// waits in the kernel would overtake its cancel after an outage, or while the outbox has a backlog.
+type cancelGate struct {
+	// latest is nil until the first check.
+	latest atomic.Pointer[cancelCheck]
+	// hasHeldCall is set until the kernel has been told of a later check.
+	hasHeldCall atomic.Bool
+}
+
+// cancelCheck has the ids of the cancels in the outbox. The kernel has committed all earlier ones.
+type cancelCheck struct {
+	ids map[string]bool
+	// expiresAt is a monotonic time.
+	expiresAt time.Duration
+}
+
+// admitCall implements protocol.SendGate.
+func (a *Attachment) admitCall(call *record.CallRecord, now time.Duration) bool {
+	id, isRelayed := call.GetOptions().Labels[Label]
+	if check := a.gate.latest.Load(); !isRelayed || check != nil && now < check.expiresAt && !check.ids[id] || !a.runtime.IsScheduleOwner() {
+		return true
+	}
+	a.gate.hasHeldCall.Store(true)
+	return false
+}
+
+// checkCancels renews the gate, and waits for the next time.
+func (a *Attachment) checkCancels(ctx context.Context) error {
+	s, interval := a.store, max(cancelCheckInterval, a.store.options.PollInterval)
+	check, err := runLimited(ctx, s, func(ctx context.Context) (*cancelCheck, error) {
+		conn, err := s.db.Conn(ctx) // The wait for a busy pool does not outdate the check.
+		if err != nil {
+			return nil, err
+		}
+		defer conn.Close()
+		check := &cancelCheck{ids: map[string]bool{}, expiresAt: s.scheduler.Now().Monotonic + interval + maxCancelAge}
+		rowCount := 0
+		err = queryRows(ctx, conn, func(rows *sql.Rows) error {
+			var id string
+			err := rows.Scan(&id)
+			check.ids[id], rowCount = true, rowCount+1
+			return err
+		}, `SELECT id::text FROM callkernel_outbox WHERE options IS NULL AND service = $1 LIMIT $2`, s.service, maxListedCancels+1)
+		if rowCount > maxListedCancels {
+			return nil, err
+		}
+		return check, err
+	})
+	if err != nil {
+		return err
+	}
+	if a.gate.latest.Store(check); check != nil && a.gate.hasHeldCall.Swap(false) {
+		if err := a.runtime.Apply(ctx, (*protocol.Machine).RetryHeldCalls); err != nil {
+			a.gate.hasHeldCall.Store(true)
+			return err
+		}
+	}
+	s.scheduler.sleep(ctx, interval)
+	return nil
+}

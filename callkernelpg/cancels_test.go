@@ -1,0 +1,117 @@
+package callkernelpg
+
+import (
+	"context"
+	"database/sql"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
+)
+
+func TestCancelFindsCallWhoseResultWasDeliveredMeanwhile(t *testing.T) {
+	f := newServerFixture(t, "pgx")
+	f.cluster.Start()
+	id := f.commitCall("declined")
+	require.ErrorIs(t, f.waitForError(id), errDeclined)
+	f.waitUntilDelivered()
+	callID := f.getResult(id).CallID
+	f.execute(`UPDATE callkernel_calls SET call_id = NULL`) // The relay then reads what it would have read before the delivery.
+	f.commitCancel(id)
+	f.waitUntilRelayed()
+	require.ErrorContains(t, f.redriveCall(callID), "its caller has asked to cancel it")
+}
+
+func TestWaitingCallDoesNotOvertakeItsCancel(t *testing.T) {
+	f := newServerFixture(t, "pgx")
+	f.booking.Start()
+	cancelledID, keptID := f.commitCall("cancelled"), f.commitCall("kept")
+	f.waitUntilRelayed()
+	f.booking.Stop()
+	f.commitCancel(cancelledID)
+	holder := f.beginTx() // The relay makes no progress, as behind a backlog.
+	_, err := holder.ExecContext(f.ctx, `SELECT FROM callkernel_relays FOR UPDATE`)
+	require.NoError(t, err)
+	f.cluster.Start()
+	require.NoError(t, f.waitForError(keptID))
+	require.NoError(t, holder.Rollback())
+	require.ErrorIs(t, f.waitForError(cancelledID), callkernel.ErrCancelled)
+	assert.Zero(t, f.countEffects("cancelled"))
+}
+
+func TestGateHoldsRelayedCallsWithoutRecentCheck(t *testing.T) {
+	f := newFixture(t)
+	f.booking.Start()
+	a, relayed := &Attachment{runtime: f.attachment.runtime}, &record.CallRecord{Options: &record.CallOptions{Labels: map[string]string{Label: "id"}}}
+	assert.True(t, a.admitCall(&record.CallRecord{}, 0))
+	assert.False(t, a.admitCall(relayed, 0))
+	a.gate.latest.Store(&cancelCheck{expiresAt: time.Second})
+	assert.True(t, a.admitCall(relayed, 0))
+	assert.False(t, a.admitCall(relayed, time.Second))
+}
+
+// beginOutage makes PostgreSQL unreachable for the nodes, and returns once payments has noticed that.
+func (f *fixture) beginOutage(payments *Attachment) (endOutage func()) {
+	f.setFault(func([]byte) writeOutcome { return dropRequest })
+	kerneltest.WaitUntil(f.t, "payments notices the outage", func() bool {
+		_, err := payments.store.runStatement(f.ctx, nil, `SELECT`)
+		return err != nil
+	})
+	return func() { f.setFault(func([]byte) writeOutcome { return passWrite }) }
+}
+
+func TestCancelStopsRedriveThatWaitsForPostgreSQL(t *testing.T) {
+	f := newFixture(t)
+	var payments *Attachment
+	var isFixed atomic.Bool
+	f.payments.Register = func(k *callkernel.Kernel) {
+		payments = f.attachKernel(k)
+		HandleTx(payments, charge, func(ctx context.Context, tx *sql.Tx, order string) (int64, error) {
+			if !isFixed.Load() {
+				return 0, callkernel.Permanent(errDeclined)
+			}
+			return insertCharge(ctx, tx, order)
+		})
+	}
+	f.cluster.Start()
+	id := kerneltest.Call(f.booking, charge, "order")
+	f.booking.WaitForState(id, callkernel.StateFailed)
+	isFixed.Store(true)
+	endOutage := f.beginOutage(payments)
+	var redriveID callkernel.CallID
+	f.booking.Update(func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		redriveID, err = tx.Redrive(ctx, id, callkernel.RedriveOptions{})
+		return err
+	})
+	f.booking.WaitForStatus(redriveID, func(status callkernel.Status) bool { return status.Attempt > 0 })
+	assert.True(t, f.booking.WaitCancel(f.booking.Cancel(id)).Stopped)
+	endOutage()
+	assert.Zero(t, f.countCharges())
+}
+
+func TestAttemptTimeoutsDuringOutageFailNoCall(t *testing.T) {
+	f := newFixture(t)
+	var payments *Attachment
+	timeout := 10 * time.Millisecond
+	f.payments.Register = func(k *callkernel.Kernel) {
+		payments = f.attachKernel(k)
+		HandleTx(payments, charge, insertCharge,
+			callkernel.WithAttemptTimeout(timeout), callkernel.WithRetryPolicy(callkernel.RetryPolicy{InitialBackoff: timeout, MaxBackoff: timeout}))
+	}
+	f.cluster.Start()
+	endOutage := f.beginOutage(payments)
+	id := kerneltest.Call(f.booking, charge, "order")
+	status := f.booking.WaitForStatus(id, func(status callkernel.Status) bool { return status.Attempt > 13 || status.State.IsFinal() })
+	require.False(t, status.State.IsFinal(), "the call has ended with %v", status.Err)
+	f.payments.Stop()
+	endOutage()
+	timeout = kerneltest.Timeout
+	f.payments.Start()
+	f.booking.WaitForState(id, callkernel.StateDone)
+}
