@@ -187,13 +187,18 @@ type errorBody struct {
 	Error    *base.Error       `json:"error"`
 }
 
+// internalCodes are those that the kernel gives an error whose message can quote a handler's own error, a panic or SQL.
+var internalCodes = []base.Code{
+	base.CodeHandlerFailed, base.CodePanic, base.CodeSuspended, base.CodeAttemptEnded, base.CodeStatementDenied, base.CodeTransactionAborted,
+}
+
 // convertError hides the text of an error that a handler did not give a code, which can hold SQL, addresses or a stack.
 func convertError(err error) *base.Error {
 	coded, isCoded := errors.AsType[*callkernel.Error](err)
 	switch {
 	case !isCoded:
 		return nil
-	case coded.Code == base.CodeHandlerFailed || coded.Code == base.CodePanic:
+	case slices.Contains(internalCodes, base.GetCode(coded)):
 		return &base.Error{Code: coded.Code, Message: "the service has the cause"}
 	}
 	return coded

@@ -63,7 +63,9 @@ def explain_missing_copies($stopping_pod):
 | [$pods[] | select(.metadata.deletionTimestamp).metadata.name] as $terminating
 | [$pods[] | select(is_ready | not).metadata.name] as $unready
 | [$pods[] | select(.metadata.labels["controller-revision-hash"] != $set.status.updateRevision).metadata.name] as $outdated
-| (if $desired_pod_count < $pod_count then [$pods[0].metadata.name] else $outdated end) as $pending
+# A pod that leads an instance goes first, since its replacement gets that back, and is ready only if it can run it.
+| [$instances[]?.replica.leader] as $leaders
+| (if $desired_pod_count < $pod_count then [$pods[0].metadata.name] else $outdated | sort_by(IN($leaders[]) | not) end) as $pending
 | [$instances[]?.replica.members[]? | select(.responding).node] as $responding
 # Pods that are not ready go first. If one of them stays, only pods that are down may go, so that a faulty release cannot spread.
 | (if $unready == [] then $pending

@@ -45,7 +45,7 @@ func TestTimesKeepTheirSuffixUntilEveryNodeIsUpgraded(t *testing.T) {
 		node.Restart()
 	}
 	for _, node := range cluster.Nodes {
-		kerneltest.WaitUntil(t, "the format is 8", func() bool { return node.QueryInt(`SELECT version FROM callkernel_meta`) == 8 })
+		kerneltest.WaitUntil(t, "the format is 9", func() bool { return node.QueryInt(`SELECT version FROM callkernel_meta`) == 9 })
 	}
 	require.True(t, hasPlainTimes(withoutRows))
 	require.False(t, hasPlainTimes(withRows))

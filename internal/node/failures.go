@@ -65,7 +65,7 @@ func (n *Node) handleEngineStop(stopped *instance, cause error) {
 		n.startBackoff(stopped, cause)
 	case n.isPinned():
 		n.scheduleReopen(stopped, cause)
-	case base.GetCode(cause) != base.CodeMoved && !n.isLeaving:
+	case base.GetCode(cause) != base.CodeMoved && (!n.isLeaving || n.mustKeepRunning(stopped.name)):
 		n.logger.Warn("the node does not run the instance until a backoff has passed", "instance", stopped.name, "error", cause)
 		n.startBackoff(stopped, cause)
 	}

@@ -13,7 +13,7 @@ import (
 
 // The next node of a service may stop when all of its nodes are ready. A node is not ready for one of three kinds of reason:
 //
-//   - Its own: it leaves, or one of its replicas does not vote with current data.
+//   - Its own: it leaves, one of its replicas does not vote with current data, or it has yet to start an instance (first_start.go).
 //   - An outage: an instance runs nowhere, or a node has yet to copy a replica that is newly placed on it.
 //   - An instance lacks a copy. That holds back only a node that has never been ready, on which a rollout waits. Otherwise the
 //     node with the missing copy is the one that is not ready. If that node is no longer listed, one node reports that at once.
@@ -130,7 +130,7 @@ func (n *Node) explainOwnReplicas() string {
 			return fmt.Sprintf("its replica of %s does not vote with current data yet", name)
 		}
 	}
-	return ""
+	return n.awaitFirstStart()
 }
 
 func (n *Node) explainOutage(others []*member) string {

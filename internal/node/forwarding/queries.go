@@ -202,9 +202,12 @@ func (f *Forwarder) answerQuery(ctx context.Context, callerService string, messa
 	name := message.call.Method
 	kernel, registry := f.host.FindQueries(message.instance)
 	query, isStarted := registry.findQuery(name)
+	_, isListed := f.options.GetDirectory().GetService(callerService)
 	switch {
 	case message.kind != kindQuery:
 		return newFailure(base.Errorf(base.CodePermissionDenied, "a request of kind %d is no query", message.kind))
+	case !isListed && callerService != f.options.Service: // Its connection precedes this directory. A new one is refused until it is listed again.
+		return newFailure(base.Errorf(base.CodeMoved, "service %q is not in the directory of node %s", callerService, f.options.Node))
 	case !isStarted:
 		return newFailure(base.Errorf(base.CodeMoved, "its kernel has not started on node %s", f.options.Node))
 	case query == nil:

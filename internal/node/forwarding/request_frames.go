@@ -27,8 +27,8 @@ const (
 	kindQuery
 	// kindClock reads the clock of the node.
 	kindClock
-	// kindProbe asks whether the request with the same id is being executed. The answer follows any response to that request, which is
-	// therefore repeated only if it was lost, and not if the connection is slow.
+	// kindProbe asks whether the request with the same id is being executed. Neither it nor its answer is sent while it could overtake
+	// the request or its response. So the request is repeated only if it was lost, and not if the connection is slow.
 	kindProbe
 	// kindFindCompensation returns the results of engine.Engine.FindCompensation for callID, as the id and state of a call.
 	kindFindCompensation

@@ -40,9 +40,11 @@ type requestTable struct {
 	// served holds the requests that this node executes, by their connection and id.
 	served map[base.Conn]map[uint64]servedRequest
 	lastID uint64
-	// waitingResponses has a signal for each response that waits for its connection, and waitingBytes their total size.
+	// waitingResponses has a signal for each response or request that waits for its connection. waitingBytes is the size of the responses.
 	waitingResponses map[base.Conn][]base.Signal
 	waitingBytes     int
+	// hasLargeResponse holds the inbound connections whose queue may have a response that later frames overtake.
+	hasLargeResponse map[base.Conn]bool
 }
 
 // route is an instance, and the node to which a request for it was sent.
@@ -59,6 +61,8 @@ type pendingRequest struct {
 	answer *response
 	// isProbed says that a probe has been sent since the frame, and wasResent that the frame was sent again.
 	isProbed, wasResent bool
+	// awaitedConn is the connection for whose room the frame waits, or nil.
+	awaitedConn base.Conn
 }
 
 // servedRequest is a parkedWait or a servedTask.
@@ -78,7 +82,7 @@ func newRequestTable(f *Forwarder, network base.Network) requestTable {
 		noteMissingAnswer: func(string) {},
 		forwarder:         f, network: network, conns: map[string]base.Conn{},
 		pending: map[uint64]*pendingRequest{}, pendingByRoute: map[route]*list.List{}, served: map[base.Conn]map[uint64]servedRequest{},
-		waitingResponses: map[base.Conn][]base.Signal{},
+		waitingResponses: map[base.Conn][]base.Signal{}, hasLargeResponse: map[base.Conn]bool{},
 	}
 }
 
@@ -108,12 +112,23 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 		}
 		var conn base.Conn
 		frame, wasResent := pending.frame, pending.wasResent
-		if answer == nil && now >= resendTime {
-			if conn = t.findOrDial(target); resendTime != 0 {
+		delay := resendTime - now
+		if answer == nil && delay <= 0 {
+			conn = t.findOrDial(target)
+			if resendTime != 0 {
 				t.noteMissingAnswer(target)
-				frame, pending.isProbed = encodeBareRequest(kindProbe, pending.id, message.instance), true
+				if pending.awaitedConn != nil || mayBeQueued(conn, frame) {
+					conn = nil
+				} else {
+					frame, pending.isProbed = encodeBareRequest(kindProbe, pending.id, message.instance), true
+				}
+			} else if t.mustWaitForRoom(conn, pending) {
+				conn = nil
 			}
-			resendTime, timeout = now+timeout, min(2*timeout, maxResendTimeout)
+			delay, resendTime, timeout = timeout, now+timeout, min(2*timeout, maxResendTimeout)
+		}
+		if answer == nil && pending.awaitedConn != nil && t.sendIfRoom(pending) {
+			delay = min(delay, pacingInterval)
 		}
 		f.mutex.Unlock()
 		if answer != nil {
@@ -123,7 +138,6 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 		if conn != nil {
 			conn.Send(frame)
 		}
-		delay := resendTime - now
 		if flow != nil {
 			delay = min(delay, waitTimeSlice)
 		}
@@ -190,7 +204,9 @@ func (t *requestTable) endRequest(pending *pendingRequest) {
 	defer t.forwarder.mutex.Unlock()
 	delete(t.pending, pending.id)
 	t.pendingByRoute[pending.route].Remove(pending.element)
-	if conn := t.conns[pending.target]; conn != nil && pending.answer == nil {
+	if pending.awaitedConn != nil {
+		t.removeTurn(pending.awaitedConn, pending.signal)
+	} else if conn := t.conns[pending.target]; conn != nil && pending.answer == nil {
 		conn.Send(encodeBareRequest(kindAbandon, pending.id, ""))
 	}
 }
@@ -232,6 +248,7 @@ func (t *requestTable) HandleClose(conn base.Conn, err error) {
 		served[id].cancel()
 	}
 	delete(t.served, conn)
+	delete(t.hasLargeResponse, conn)
 	maps.DeleteFunc(t.forwarder.waitPools, func(key waitPoolKey, _ *waitPool) bool { return key.conn == conn })
 }
 
@@ -288,7 +305,9 @@ func (t *requestTable) receiveRequest(conn base.Conn, frame []byte) error {
 	case current != nil && message.kind == kindAbandon:
 		current.cancel()
 	case current != nil || message.kind == kindAbandon:
+	case message.kind == kindProbe && t.hasLargeResponse[conn] && conn.BufferedBytes() > 0: // The answer could overtake the response.
 	case message.kind == kindProbe:
+		delete(t.hasLargeResponse, conn)
 		conn.Send((&response{err: errUnknownProbe}).encode(message.id))
 	case isWait && f.waitTaskCount >= f.getWaitTaskLimit():
 		served[message.id] = f.parkWait(conn, &message)

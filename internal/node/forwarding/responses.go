@@ -81,7 +81,11 @@ func (t *requestTable) sendInTurn(ctx context.Context, conn base.Conn, message *
 			return false
 		}
 	}
-	conn.Send(frame)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if conn.Send(frame); canBeOvertaken(frame) && t.served[conn] != nil {
+		t.hasLargeResponse[conn] = true
+	}
 	return true
 }
 
@@ -89,6 +93,11 @@ func (t *requestTable) endTurn(conn base.Conn, turn base.Signal, byteCount int) 
 	t.forwarder.mutex.Lock()
 	defer t.forwarder.mutex.Unlock()
 	t.waitingBytes -= byteCount
+	t.removeTurn(conn, turn)
+}
+
+// removeTurn requires the mutex.
+func (t *requestTable) removeTurn(conn base.Conn, turn base.Signal) {
 	switch turns := t.waitingResponses[conn]; {
 	case len(turns) == 1:
 		delete(t.waitingResponses, conn)
