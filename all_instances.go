@@ -81,7 +81,8 @@ type InstanceResponse[Resp any] struct {
 // RunOnAll runs the query on every instance of its service, and yields each response. An instance that fails or does not answer yields an
 // error with its name, and the others follow if the loop continues. So the answer is complete if the loop has seen no error.
 //
-// nextPage returns the request for an instance's next page, or false after its last one. It is nil if one response is enough. Each page
+// nextPage returns the request for an instance's next page, or false after its last one. It is nil if one response is enough. It may change
+// its argument, which for each instance begins as a copy of request, with the fields that the codec keeps. Each page
 // is a query with its own snapshot, and has 5 seconds unless ctx has a deadline. Up to 16 instances are asked at a time, so their pages alternate.
 func (q *Query[Req, Resp]) RunOnAll(
 	ctx context.Context, k *Kernel, request Req, nextPage func(request Req, response Resp) (next Req, hasMore bool),
@@ -116,6 +117,13 @@ func (q *Query[Req, Resp]) runOnAll(
 			return
 		}
 		pager := paging.Pager[Req, Resp]{Scheduler: runtime.Forwarder.GetScheduler(), NextPage: nextPage, Instances: names, Request: request}
+		pager.CopyRequest = func() (copied Req, _ error) {
+			payload, err := encodePayload(q.options.codec, "request", request)
+			if err != nil {
+				return copied, err
+			}
+			return decodePayload[Req](q.options.codec, "request", payload)
+		}
 		pager.Fetch = func(ctx context.Context, page paging.Page[Req]) (Resp, error) {
 			return q.run(ctx, runtime, forwarding.QueryTarget{Instance: page.Instance, IsByName: true}, page.Request)
 		}

@@ -145,6 +145,11 @@ func ExposeQueryOnAll[Req, Resp any](query *callkernel.Query[Req, Resp], nextPag
 			defer cancel()
 			return query.RunOnInstanceAt(ctx, node, page.Instance, page.Request)
 		}
+		pager.CopyRequest = func() (Req, error) {
+			copied := &requestBody{limiter: body.limiter, text: body.text}
+			defer copied.release()
+			return decodeBody[Req](ctx, copied)
+		}
 		if pager.Instances = node.Config().Directory.ListInstanceNames(query.Service()); len(pager.Instances) == 0 {
 			return page, base.Errorf(base.CodeUnknownService, "the directory has no instance of service %s", query.Service())
 		}

@@ -72,7 +72,8 @@ func (h *handler) readStatusAfterCommit(ctx context.Context, id callkernel.CallI
 func (h *handler) getStatus(ctx context.Context, id callkernel.CallID) (callkernel.Status, error) {
 	status, err := h.readStatus(ctx, id)
 	// A call whose retention has ended has no client, so its id gets CodeExpired whoever asks.
-	if err == nil && (h.findResponseReader(status.Method) == nil || !canAccess(getClient(ctx), status)) || base.GetCode(err) == base.CodeUnknownCall {
+	isExposed := h.findResponseReader(status.Method) != nil || status.Client == getClient(ctx) // A node of another release has the route.
+	if err == nil && (!isExposed || !canAccess(getClient(ctx), status)) || base.GetCode(err) == base.CodeUnknownCall {
 		return callkernel.Status{}, base.Errorf(base.CodeUnknownCall, "no exposed method has a call with id %s for this client", id)
 	}
 	return status, err
@@ -99,7 +100,10 @@ func (h *handler) describeCall(ctx context.Context, status callkernel.Status) (c
 		return described, nil
 	}
 	response, err := runWithTimeout(ctx, func(ctx context.Context) (any, error) {
-		return h.findResponseReader(status.Method)(ctx, h.node, status.CallID)
+		if readResponse := h.findResponseReader(status.Method); readResponse != nil {
+			return readResponse(ctx, h.node, status.CallID)
+		}
+		return nil, base.Errorf(base.CodeUnknownMethod, "this node does not expose method %s", status.Method)
 	})
 	if base.GetCode(err) == base.CodeExpired {
 		described.ResponseError = &base.Error{Code: base.CodeExpired, Message: "the call is done, but its response is no longer stored"}

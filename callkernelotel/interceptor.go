@@ -8,7 +8,7 @@
 // "payments.charge OnResult". Call has no span, because its transaction can still roll back.
 //
 // Spans have the attributes callkernel.call_id, .method, .function, .caller and .attempt, and error.type with the code of an error.
-// An attempt that ends for a shutdown or a long wait is no error, and has callkernel.interrupted. Baggage that would take a call's
+// An attempt that ends for a shutdown, a move or a long wait is no error, and has callkernel.interrupted. Baggage that would take a call's
 // metadata past 8 KiB is dropped with a warning.
 package callkernelotel
 
@@ -88,8 +88,8 @@ func (i *interceptor) InterceptExecution(ctx context.Context, info callkernel.Ca
 	ctx, span := i.tracer.Start(ctx, name, trace.WithSpanKind(kind), trace.WithAttributes(attributes...))
 	return ctx, func(err error) {
 		switch {
-		case errors.Is(err, callkernel.ErrStopped), errors.Is(err, callkernel.ErrAttemptEnded):
-			// Nothing has failed: after a shutdown or a long wait, a later attempt continues the run.
+		case errors.Is(err, callkernel.ErrStopped), errors.Is(err, callkernel.ErrMoved), errors.Is(err, callkernel.ErrAttemptEnded):
+			// Nothing has failed: after a shutdown, a move or a long wait, a later attempt continues the run.
 			span.SetAttributes(attribute.Bool("callkernel.interrupted", true))
 		case err != nil:
 			span.SetAttributes(attribute.String("error.type", string(cmp.Or(callkernel.GetCode(err), callkernel.CodeHandlerFailed))))

@@ -14,8 +14,9 @@ const (
 	maxSearchedBytes = 16 << 20
 
 	dateTimeGlob = "[0-9][0-9][0-9][0-9]-[0-9][0-9]-[0-9][0-9] [0-9][0-9]:[0-9][0-9]:[0-9][0-9]"
-	// containsSuffixedTime, isSuffixedTime and convertSuffixedTime take a quoted column name. The first is also true for a time in JSON.
-	containsSuffixedTime = `typeof(%[1]s) = 'text' AND instr(%[1]s, '+00:00') AND %[1]s GLOB '*` + dateTimeGlob + `*+00:00*'`
+	// containsSuffixedTime, isSuffixedTime and convertSuffixedTime take a quoted column name. The first is also true for a time in JSON or JSONB.
+	containsSuffixedTime = `CASE typeof(%[1]s) WHEN 'text' THEN instr(%[1]s, '+00:00') AND %[1]s GLOB '*` + dateTimeGlob + `*+00:00*'
+		WHEN 'blob' THEN instr(%[1]s, CAST('+00:00' AS BLOB)) AND json_valid(%[1]s, 8) END`
 	isSuffixedTime       = `typeof(%[1]s) = 'text' AND (%[1]s GLOB '` + dateTimeGlob + `+00:00' OR %[1]s GLOB '` + dateTimeGlob +
 		`.*[1-9]+00:00' AND length(%[1]s) <= 35 AND substr(%[1]s, 21, length(%[1]s) - 26) NOT GLOB '*[^0-9]*')`
 	// convertSuffixedTime pads a fraction to three digits, as formatPlainTime does.

@@ -24,6 +24,8 @@ type Pager[Req, Resp any] struct {
 	Fetch func(ctx context.Context, page Page[Req]) (Resp, error)
 	// NextPage is nil if each instance has one page.
 	NextPage func(request Req, response Resp) (next Req, hasMore bool)
+	// CopyRequest, if set, returns Request without shared memory. NextPage gets that, since it may change its argument.
+	CopyRequest func() (Req, error)
 
 	// Continuations are the next pages of instances that have begun. They are requested before those of Instances, with Request.
 	Continuations []Page[Req]
@@ -36,6 +38,7 @@ type Pager[Req, Resp any] struct {
 type activePage[Req, Resp any] struct {
 	Page[Req]
 
+	isFirst  bool
 	fetched  base.Signal
 	response Resp
 	err      error
@@ -48,7 +51,7 @@ func (p *Pager[Req, Resp]) StartRequests(ctx context.Context) {
 		if len(p.Continuations) > 0 {
 			started.Page, p.Continuations = p.Continuations[0], p.Continuations[1:]
 		} else {
-			started.Page, p.Instances = Page[Req]{p.Instances[0], p.Request}, p.Instances[1:]
+			started.Page, started.isFirst, p.Instances = Page[Req]{p.Instances[0], p.Request}, true, p.Instances[1:]
 		}
 		p.active = append(p.active, started)
 		p.Scheduler.Go(func() {
@@ -64,6 +67,9 @@ func (p *Pager[Req, Resp]) HasActivePage() bool { return len(p.active) > 0 }
 // Next waits for the oldest active page. After an error, its instance has no further one.
 func (p *Pager[Req, Resp]) Next() (instance string, response Resp, _ error) {
 	page := p.waitForOldest()
+	if page.err == nil && p.NextPage != nil && page.isFirst && p.CopyRequest != nil {
+		page.Request, page.err = p.CopyRequest()
+	}
 	if page.err == nil && p.NextPage != nil {
 		if next, hasMore := p.NextPage(page.Request, page.response); hasMore {
 			p.Continuations = append(p.Continuations, Page[Req]{page.Instance, next})

@@ -27,3 +27,15 @@ func (m *Machine) failIfForbidden(r *run) (hasFailed bool) {
 	m.finishRun(r, base.StateFailed, nil, convertError(err))
 	return true
 }
+
+// closeUnlistedSessions ends the sessions that the handshake would now refuse. Their calls wait until the peer is listed again.
+func (m *Machine) closeUnlistedSessions() {
+	for _, s := range m.listSessions() {
+		if s.peer == nil || s.peer.name == m.self.Name {
+			continue
+		}
+		if _, isListed := m.directory.GetInstance(s.peer.name); !isListed {
+			m.closeSession(s, newUnlistedError(s.peer.name))
+		}
+	}
+}
