@@ -31,10 +31,9 @@ func TestFullDiskCommitsNothingBesideTemporaryTable(t *testing.T) {
 	commitStatement(t, db, insertItem, int64(2))
 
 	isFull = false
-	require.NoError(t, runStatement(db, stageRows))
+	require.NoError(t, runStatement(db, stageRows+"; INSERT INTO items (id) SELECT count(*) FROM staging"))
 	commitStatement(t, db, insertItem, int64(3))
-	require.Equal(t, []int64{3000}, queryIntegers(t, db, "SELECT count(*) FROM staging"))
-	require.Equal(t, []int64{2, 3}, queryIntegers(t, db, selectItems))
+	require.Equal(t, []int64{2, 3, 3000}, queryIntegers(t, db, selectItems))
 }
 
 // runForEachRow runs action while the rows of query are open.

@@ -66,6 +66,9 @@ func (tx *Tx) RunRepairScript(ctx context.Context, copyPath, script string) (cha
 	if err != nil {
 		return changes, err
 	}
+	if err := tx.db.dropTemporaryObjects(); err != nil { // A dry run must fail as the repair would.
+		return changes, err
+	}
 	changes.Tables = []TableChanges{}
 	for _, table := range slices.Sorted(maps.Keys(countsByTable)) {
 		changes.Tables = append(changes.Tables, TableChanges{table, *countsByTable[table]})

@@ -37,6 +37,7 @@ type Capture struct {
 	// latestFrames holds the index of each page's last committed frame.
 	latestFrames   map[uint32]int
 	frameChecksums ChecksumTable
+	versions       FrameTable
 	cache          [cachedPageCount]cachedPage
 
 	// next is the state after the running commit, whose pages are in written.
@@ -68,11 +69,13 @@ type cachedPage struct {
 // NewCapture starts at position, which replica must hold exactly, with an empty WAL.
 func NewCapture(replica *ReplicaFile, position Position, hook CommitHook, sliceBytes int, onWALRestart func(Position)) (*Capture, error) {
 	pageBytes, pageCount, err := readGeometry(replica)
-	return &Capture{
+	c := &Capture{
 		replica: replica, hook: hook, sliceBytes: sliceBytes, onWALRestart: onWALRestart,
 		captureState: captureState{position: position, pageCount: pageCount},
 		latestFrames: map[uint32]int{}, pageBuffer: make([]byte, pageBytes), storedBuffer: make([]byte, pageBytes),
-	}, err
+	}
+	c.versions.checksums = &c.frameChecksums
+	return c, err
 }
 
 // FinishCommit must be called once SQLite has published a commit. It returns the new position.
@@ -83,6 +86,7 @@ func (c *Capture) FinishCommit() Position {
 		c.latestFrames[uint32(entry>>32)] = int(uint32(entry))
 	}
 	c.captureState, c.isAccepted = c.next, false
+	c.versions.recordCommit(c.frameCount)
 	return c.position
 }
 
@@ -104,7 +108,24 @@ func (c *Capture) GetAbandonedChecksum() uint64 {
 
 // GetExpectedChecksums returns the tables for the connections of the database.
 func (c *Capture) GetExpectedChecksums() ExpectedChecksums {
-	return ExpectedChecksums{Pages: &c.replica.pageChecksums, Frames: &c.frameChecksums}
+	return ExpectedChecksums{Pages: &c.replica.pageChecksums, Frames: &c.frameChecksums, Versions: &c.versions}
+}
+
+// checkCheckpoint fails unless the database file has every commit of the WAL.
+func (c *Capture) checkCheckpoint() error {
+	return c.versions.checkCheckpoint(&c.replica.pageChecksums, c.pageCount)
+}
+
+// prepareRestart precedes the write that discards the WAL's frames. It does nothing if c is nil.
+func (c *Capture) prepareRestart(salt [8]byte) error {
+	if c == nil {
+		return nil
+	}
+	if err := c.checkCheckpoint(); err != nil {
+		return err
+	}
+	c.versions.recordRestart(salt)
+	return nil
 }
 
 func (c *Capture) restartWAL() {

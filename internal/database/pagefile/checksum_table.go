@@ -99,4 +99,6 @@ type ExpectedChecksums struct {
 	Pages *ChecksumTable
 	// Frames is nil if other programs can write to the WAL.
 	Frames *ChecksumTable
+	// Versions is nil if Frames is.
+	Versions *FrameTable
 }

@@ -17,7 +17,13 @@ type ReadLayer struct {
 	FinishRead func(error) error
 	Expected   ExpectedChecksums
 	// hasWAL is false while SQLite reads page 1 without a lock that excludes checkpoints. It discards that page.
-	hasWAL bool
+	hasWAL   bool
+	versions versionCheck
+}
+
+// SetWALIndex makes the layer check the index through which its connection reads.
+func (l *ReadLayer) SetWALIndex(walIndex WALIndex) {
+	l.versions = versionCheck{l.Expected.Versions, walIndex}
 }
 
 // WrapDatabase returns the file that SQLite uses as the database.
@@ -28,7 +34,7 @@ func (l *ReadLayer) WrapDatabase(file base.File) base.File {
 // WrapWAL returns the file that SQLite uses as the WAL.
 func (l *ReadLayer) WrapWAL(file base.File) (base.File, error) {
 	l.hasWAL = true
-	return &checkedWAL{File: file, layer: l, expected: l.Expected.Frames}, nil
+	return &checkedWAL{File: file, layer: l, expected: l.Expected.Frames, versions: &l.versions, checkVersion: l.versions.checkPage}, nil
 }
 
 func (l *ReadLayer) isDisabled() bool { return l != nil && l.IsDisabled }
@@ -56,7 +62,9 @@ func (d checkedDatabase) ReadAt(page []byte, offset int64) (int, error) {
 	case !isPageValid(number, page) || number == 1 && !(*Header)(page).hasValidMode():
 		err = newPageError(number)
 	case d.layer == nil || d.layer.hasWAL || number != 1:
-		err = d.expected.checkPage("page", int(number-1), page)
+		if err = d.expected.checkPage("page", int(number-1), page); err == nil && d.layer != nil {
+			err = d.layer.versions.checkPage(number, page)
+		}
 	}
 	return len(page), d.layer.finishRead(err)
 }
@@ -65,7 +73,10 @@ type checkedWAL struct {
 	base.File
 	layer    *ReadLayer // It is nil on the writer.
 	expected *ChecksumTable
-	frame    []byte
+	versions *versionCheck
+	// checkVersion compares a page with its version in the connection's snapshot.
+	checkVersion func(pageNumber uint32, page []byte) error
+	frame        []byte
 }
 
 func (w *checkedWAL) ReadAt(page []byte, offset int64) (int, error) {
@@ -75,7 +86,8 @@ func (w *checkedWAL) ReadAt(page []byte, offset int64) (int, error) {
 	w.frame = slices.Grow(w.frame[:0], frameHeaderBytes+len(page))[:frameHeaderBytes+len(page)]
 	err := readFrame(w.File, w.frame, offset-frameHeaderBytes, w.layer == nil)
 	if err == nil {
-		err = w.expected.checkPage("WAL frame", getFrameIndex(offset, len(page)), w.frame[frameHeaderBytes:])
+		index, number, content := getFrameIndex(offset, len(page)), (*frameHeader)(w.frame).getPageNumber(), w.frame[frameHeaderBytes:]
+		err = cmp.Or(w.expected.checkPage("WAL frame", index, content), w.versions.checkIndexEntry(index, number), w.checkVersion(number, content))
 	}
 	return copy(page, w.frame[frameHeaderBytes:]), w.layer.finishRead(err)
 }

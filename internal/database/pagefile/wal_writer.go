@@ -20,6 +20,9 @@ const (
 
 var zeroWindow [windowBytes]byte
 
+// errForeignCommit is possible because the process loses its write lock if any of its code closes a descriptor of the WAL index.
+var errForeignCommit = base.Errorf(base.CodeCorrupt, "another program has written to the replicated database")
+
 // walWriter is the WAL of a WriteLayer. SQLite writes the WAL's header, a frame's header and a page with one call
 // each, so the length of a write tells its kind. It writes a page alone if the transaction has already written
 // that page, and then rewrites the later headers at the commit.
@@ -58,6 +61,9 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 			return 0, err
 		}
 	}
+	if err := w.recordVersion(data, offset); err != nil {
+		return 0, err
+	}
 	w.unsyncedBytes += int64(len(data))
 	buffered, err := w.add(data, offset)
 	if err != nil {
@@ -89,6 +95,18 @@ func (w *walWriter) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), nil
 }
 
+// recordVersion passes a write to the FrameTable, and refuses one that would destroy a commit.
+func (w *walWriter) recordVersion(data []byte, offset int64) error {
+	switch len(data) {
+	case frameHeaderBytes:
+		return w.layer.Expected.Versions.recordFrame(getFrameIndex(offset, w.pageBytes), (*frameHeader)(data).getPageNumber())
+	case walHeaderBytes:
+		return w.layer.Capture.prepareRestart([8]byte(data[walSaltOffset:]))
+	default:
+		return nil
+	}
+}
+
 // ReadAt shows SQLite the commit's header while the file lacks it.
 func (w *walWriter) ReadAt(data []byte, offset int64) (int, error) {
 	if w.layer.database.isInCheckpoint {
@@ -102,6 +120,11 @@ func (w *walWriter) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func (w *walWriter) Truncate(size int64) error {
+	if size == 0 {
+		if err := w.layer.Capture.prepareRestart([8]byte{}); err != nil {
+			return err
+		}
+	}
 	w.knownSize, w.usedBytes = 0, min(w.usedBytes, size)
 	if err := w.writeBuffer.Truncate(size); err != nil || size > 0 {
 		return err
@@ -215,8 +238,7 @@ func (w *walWriter) verifyFailedCommit(writeErr error) error {
 
 func (w *walWriter) commitThroughHook(capture *Capture) error {
 	if getFrameIndex(w.firstOffset, w.pageBytes) != capture.frameCount {
-		// The process loses its write lock if any of its code closes a descriptor of the WAL index.
-		return base.Errorf(base.CodeCorrupt, "another program has written to the replicated database")
+		return errForeignCommit
 	}
 	frames := w.pageNumbers[:getFrameIndex(w.commitOffset, w.pageBytes)+1]
 	w.readAhead.reset()

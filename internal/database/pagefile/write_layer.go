@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -33,6 +34,7 @@ type WriteLayer struct {
 	// Sleep waits for space on the disk.
 	Sleep func(time.Duration)
 
+	versions versionCheck
 	database *databaseWriter
 	wal      *walWriter
 	// pageCount is the committed size of the database.
@@ -53,6 +55,19 @@ type WriteLayer struct {
 // LimitGrowth makes a write fail with err once further pages of more than maxBytes have entered the WAL. A nil err removes the limit.
 func (l *WriteLayer) LimitGrowth(maxBytes int64, err error) {
 	l.remainingBytes, l.limitErr = maxBytes, err
+}
+
+// SetWALIndex makes the layer check the index through which its connection reads.
+func (l *WriteLayer) SetWALIndex(walIndex WALIndex) {
+	l.versions = versionCheck{l.Expected.Versions, walIndex}
+}
+
+// checkVersion takes each page that the writer reads, except in a checkpoint, which checkCheckpoint verifies as a whole.
+func (l *WriteLayer) checkVersion(pageNumber uint32, page []byte) error {
+	if l.database.isInCheckpoint {
+		return nil
+	}
+	return cmp.Or(l.versions.checkWriterSnapshot(), l.versions.checkPage(pageNumber, page))
 }
 
 // WrapDatabase returns the file that SQLite uses as the database.
@@ -78,7 +93,7 @@ func (l *WriteLayer) WrapWAL(base.File) (base.File, error) {
 		_ = file.Close() // The error of ReadHeader is the cause.
 		return nil, err
 	}
-	return &checkedWAL{File: l.wal, expected: l.Expected.Frames}, nil
+	return &checkedWAL{File: l.wal, expected: l.Expected.Frames, versions: &l.versions, checkVersion: l.checkVersion}, nil
 }
 
 // BeginCheckpoint precedes a checkpoint's writes. Only a complete checkpoint ends with a sync.
@@ -164,7 +179,10 @@ func (d *databaseWriter) ReadAt(page []byte, offset int64) (int, error) {
 	length, err := checkedDatabase{File: &d.writeBuffer, expected: d.layer.Expected.Pages}.ReadAt(page, offset)
 	isNew := d.layer.wal != nil && offset >= int64(d.layer.pageCount)*int64(len(page))
 	if isNew && base.GetCode(err) == base.CodeCorrupt && bytes.Equal(page, zeroWindow[:len(page)]) {
-		return length, nil
+		err = nil
+	}
+	if err == nil && isPageSize(len(page)) {
+		err = d.layer.checkVersion(uint32(offset/int64(len(page)))+1, page)
 	}
 	return length, err
 }
@@ -208,6 +226,9 @@ func (d *databaseWriter) Sync() error {
 		return err
 	}
 	if capture := d.layer.Capture; capture != nil {
+		if err := capture.checkCheckpoint(); err != nil {
+			return err
+		}
 		capture.replica.MarkConsistent(capture.position.Checksum)
 		return capture.replica.finishCheckpoint(d.layer.Sleep)
 	}

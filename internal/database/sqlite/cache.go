@@ -22,16 +22,21 @@ func (c *Conn) ClearCache() error {
 	return err
 }
 
-// FlushTemporaryTables writes the changed pages if the transaction has changed a temporary table. COMMIT writes those
-// after it has committed the main database, and can then fail with any error. It writes the main database's pages too.
-func (c *Conn) FlushTemporaryTables() (err error) {
+// IsTemporarySchemaWritable is true at least if the transaction has changed a TEMP object.
+func (c *Conn) IsTemporarySchemaWritable() (isWritable bool, err error) {
 	if c.temporarySchema == 0 {
 		if c.temporarySchema, err = c.allocateText("temp"); err != nil {
-			return err
+			return false, err
 		}
 	}
-	if sqlite3.Xsqlite3_txn_state(c.tls, c.handle, c.temporarySchema) != sqlite3.SQLITE_TXN_WRITE {
-		return nil
+	return sqlite3.Xsqlite3_txn_state(c.tls, c.handle, c.temporarySchema) == sqlite3.SQLITE_TXN_WRITE, nil
+}
+
+// FlushTemporaryTables writes the changed pages if the transaction has changed a temporary table. COMMIT writes those
+// after it has committed the main database, and can then fail with any error. It writes the main database's pages too.
+func (c *Conn) FlushTemporaryTables() error {
+	if isWritable, err := c.IsTemporarySchemaWritable(); err != nil || !isWritable {
+		return err
 	}
 	if code := sqlite3.Xsqlite3_db_cacheflush(c.tls, c.handle); code != sqlite3.SQLITE_OK {
 		return c.attachFileError(newError(c.tls, code))

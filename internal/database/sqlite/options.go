@@ -11,6 +11,11 @@ func (c *Conn) EnforceForeignKeys(isEnforced bool) error {
 	return c.setOption(sqlite3.SQLITE_DBCONFIG_ENABLE_FKEY, isEnforced)
 }
 
+// EnforcesForeignKeys returns the setting of EnforceForeignKeys.
+func (c *Conn) EnforcesForeignKeys() bool {
+	return getPointer[sqlite3.Tsqlite3](c.handle).Fflags&sqlite3.SQLITE_ForeignKeys != 0
+}
+
 // EnableTriggers is like EnforceForeignKeys. Temporary triggers always fire.
 func (c *Conn) EnableTriggers(isEnabled bool) error {
 	return c.setOption(sqlite3.SQLITE_DBCONFIG_ENABLE_TRIGGER, isEnabled)

@@ -1,0 +1,38 @@
+package sqlite
+
+import (
+	"encoding/binary"
+
+	sqlite3 "modernc.org/sqlite/lib"
+)
+
+// indexedFramesOffset is that of the page numbers in the first region of the WAL index. Each region has them in its first half.
+const indexedFramesOffset = 136
+
+// GetWALSnapshot returns the salt of the WAL as the open transaction sees it, and the number of frames that it may read, including its
+// own. isOpen is false without a transaction in WAL mode. It may be called during a read of the Layer.
+func (c *Conn) GetWALSnapshot() (salt [8]byte, frameCount int, isOpen bool) {
+	if c.isClosing {
+		return salt, 0, false
+	}
+	tree := getPointer[sqlite3.TBtree](getPointer[sqlite3.TDb](getPointer[sqlite3.Tsqlite3](c.handle).FaDb).FpBt)
+	address := getPointer[sqlite3.TPager](getPointer[sqlite3.TBtShared](tree.FpBt).FpPager).FpWal
+	if address == 0 {
+		return salt, 0, false
+	}
+	wal := getPointer[sqlite3.TWal](address)
+	binary.NativeEndian.PutUint32(salt[:], wal.Fhdr.FaSalt[0])
+	binary.NativeEndian.PutUint32(salt[4:], wal.Fhdr.FaSalt[1])
+	return salt, int(wal.Fhdr.FmxFrame), wal.FreadLock >= 0
+}
+
+// GetIndexedPageNumber returns the page that the WAL index has for the frame with the zero-based frameIndex, or 0 if that part of the
+// index is not mapped.
+func (c *Conn) GetIndexedPageNumber(frameIndex int) uint32 {
+	const numbersBytes = indexRegionBytes / 2
+	offset := indexedFramesOffset + 4*frameIndex
+	if region := offset / numbersBytes; region < len(c.index.regions) && c.index.regions[region] != 0 {
+		return *getPointer[uint32](c.index.regions[region] + uintptr(offset%numbersBytes))
+	}
+	return 0
+}
