@@ -10,6 +10,7 @@
 //	PATH-lock            empty; its lock gives a second kernel database_locked
 //	PATH-apply-lock      empty; it keeps a backup and a follower's writes apart
 //	PATH-current-lock    empty; changes of its lock tell a backup that the replica keeps up with the commits
+//	PATH-backup-lock     empty; its lock tells the node that a backup waits for those changes
 //	PATH-closed          the header at the last clean close, from which a replica regains its position after VACUUM
 //	PATH-checksums       the checksums of the written pages; ignored if it is missing, damaged or from another state
 //	PATH-replaced        a replica's earlier file, until the snapshot that has replaced it is verified
@@ -24,6 +25,9 @@
 // After a lost write, the earlier version of a page still matches its own checksum. So the checksums of the written pages are also kept in
 // memory and in PATH-checksums, which take 1 MiB per GiB each, and the log holds the checksum of the whole database. An instance runs
 // before the first complete read of its file only if the saved checksums match the log.
+//
+// The WAL index has no checksum beyond its header. So a leader also keeps the page of each frame in memory, and compares each read,
+// snapshot and checkpoint with that.
 //
 // A replica verifies a page before it writes it. Bytes that have no checksum are read until two reads agree, so that a transient read
 // error is not stored.

@@ -149,7 +149,7 @@ func (f fileSet) removeFiles(suffixes ...string) error {
 
 func (f fileSet) removeDatabase() error {
 	return errors.Join(f.removeReplacedDatabase(),
-		f.removeFiles(walSuffix, walLinkSuffix, indexSuffix, journalSuffix, applyLockSuffix, currentLockSuffix),
+		f.removeFiles(walSuffix, walLinkSuffix, indexSuffix, journalSuffix, applyLockSuffix, currentLockSuffix, backupLockSuffix),
 		f.removeFiles(closeRecordSuffix, checksumSuffix, snapshotSuffix, RepairCopySuffix, ""), f.syncDirectory())
 }
 

@@ -14,9 +14,11 @@ import (
 )
 
 // A node alternately locks and unlocks the file with currentLockSuffix while its replica keeps up with the instance's commits. That
-// needs no write, and stops in a paused process. A clean Close removes the file.
+// needs no write, and stops in a paused process. A clean Close removes the file. A backup that waits for those changes holds a shared lock
+// on the file with backupLockSuffix.
 const (
 	currentLockSuffix       = "-current-lock"
+	backupLockSuffix        = "-backup-lock"
 	currentLockPollInterval = 20 * time.Millisecond
 )
 
@@ -32,6 +34,15 @@ func (r *Replica) MarkCurrent() bool {
 		r.currentLock = lock
 	}
 	return err == nil
+}
+
+// HasWaitingBackup reports whether a Reader may be in WaitUntilCurrent.
+func (r *Replica) HasWaitingBackup() bool {
+	lock, err := r.files.LockFile(r.files.path + backupLockSuffix)
+	if err == nil {
+		_ = lock.Close() // The lock ends even after an error.
+	}
+	return errors.Is(err, base.ErrFileLocked)
 }
 
 func (r *Replica) releaseCurrentLock() {
@@ -59,6 +70,11 @@ func (r *Reader) WaitUntilCurrent(ctx context.Context) error {
 	if label, err := r.readLabel(ctx); err != nil || label.Position == (Position{}) {
 		return err
 	}
+	lock, err := r.acquireSharedLock(ctx, backupLockSuffix)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	wasFree, err := r.isCurrentLockFree()
 	for changeCount := 0; err == nil && changeCount < 2; {
 		time.Sleep(currentLockPollInterval)

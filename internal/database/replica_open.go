@@ -59,7 +59,7 @@ func openLockedReplica(files fileSet, lock io.Closer, durable Position) (*Replic
 		err = r.presence.RecordFiles(files.path)
 	}
 	if err == nil {
-		err = files.withPath(files.path + applyLockSuffix).createFile()
+		err = errors.Join(files.withPath(files.path+applyLockSuffix).createFile(), files.withPath(files.path+backupLockSuffix).createFile())
 	}
 	if err == nil && r.foreignChecksum == 0 {
 		err = r.markOpen()

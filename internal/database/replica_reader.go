@@ -33,7 +33,12 @@ func (r *Replica) excludeReaders() (io.Closer, error) {
 
 // excludeApply returns a lock that is not held if the file has never been a replica.
 func (r *Reader) excludeApply(ctx context.Context) (*flock.Flock, error) {
-	lock := flock.New(r.files.path+applyLockSuffix, flock.SetFlag(os.O_RDONLY))
+	return r.acquireSharedLock(ctx, applyLockSuffix)
+}
+
+// acquireSharedLock returns a lock that is not held if no file has suffix.
+func (r *Reader) acquireSharedLock(ctx context.Context, suffix string) (*flock.Flock, error) {
+	lock := flock.New(r.files.path+suffix, flock.SetFlag(os.O_RDONLY))
 	if _, err := lock.TryRLockContext(ctx, applyLockPollInterval); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

@@ -135,14 +135,23 @@ func (n *Node) listDatabaseFiles() ([]string, error) {
 	if n.getService().Instances == 0 {
 		names = []string{n.options.Self.Name}
 	}
-	if len(names) == 0 {
-		return nil, nil
+	var found []string
+	fileNamesByDirectory := map[string][]string{} // The instance with the node's name has another directory than the others.
+	for _, name := range names {
+		path := n.getDatabasePath(name)
+		fileNames, isListed := fileNamesByDirectory[filepath.Dir(path)]
+		if !isListed {
+			var err error
+			if fileNames, err = files.ListDirectory(filepath.Dir(path)); err != nil {
+				return nil, addStorageCode(err)
+			}
+			fileNamesByDirectory[filepath.Dir(path)] = fileNames
+		}
+		if _, isFound := slices.BinarySearch(fileNames, filepath.Base(path)); isFound {
+			found = append(found, name)
+		}
 	}
-	fileNames, err := files.ListDirectory(filepath.Dir(n.getDatabasePath(names[0])))
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		_, isFound := slices.BinarySearch(fileNames, filepath.Base(n.getDatabasePath(name)))
-		return !isFound
-	}), addStorageCode(err)
+	return found, nil
 }
 
 // openReplicasWithRestores opens the log, and records which database files are restores. ownStatus, that of the instance
@@ -152,7 +161,7 @@ func (n *Node) openReplicasWithRestores() (ownStatus replication.Status, _ error
 	if err != nil {
 		return ownStatus, err
 	}
-	empty, err := n.classifyDatabaseFiles(names)
+	empty, missing, err := n.classifyDatabaseFiles(names)
 	if err != nil {
 		return ownStatus, err
 	}
@@ -166,7 +175,7 @@ func (n *Node) openReplicasWithRestores() (ownStatus replication.Status, _ error
 			// A group that this node was still forming may have begun with a restored file, so no empty one may replace it.
 			status := n.statuses[name]
 			wasForming := status.IsForming && status.IsVoter && status.HasData
-			return status.Term != 0 && !wasForming
+			return status.Term != 0 && !wasForming || slices.Contains(missing, name)
 		})
 		for _, name := range empty {
 			if n.statuses[name].LastIndex == 0 { // Otherwise it can be a replica that damage has truncated.

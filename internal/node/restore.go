@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -16,8 +18,34 @@ import (
 // confirmed commit: one whose members all answer that they have no data, or one whose database was fenced while it was new.
 // Any other group wins, and the file is kept beside its replica.
 
-// classifyDatabaseFiles precedes the opening of the log. It records the restored files among those of instances, and returns the empty ones.
-func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ error) {
+// moveOwnRestoredFile gives its path to a file for the instance with the node's name that was restored among those of the other instances.
+func (n *Node) moveOwnRestoredFile() error {
+	files, target := n.options.Environment.FileSystem, n.options.Path
+	source := filepath.Join(n.getReplicaDirectory(), n.options.Self.Name+".db")
+	sourceNames, err := files.ListDirectory(filepath.Dir(source))
+	if err != nil || !slices.Contains(sourceNames, filepath.Base(source)) {
+		return addStorageCode(err)
+	}
+	for _, path := range []string{target, target + "-wal", source + "-wal"} {
+		names, err := files.ListDirectory(filepath.Dir(path))
+		if err != nil {
+			return addStorageCode(err)
+		}
+		if slices.Contains(names, filepath.Base(path)) {
+			return base.Errorf(base.CodeWrongDatabase, "the restored file %s belongs at %s, but %s exists. Move either the restored file, or the "+
+				"other one with its -wal and -shm files, out of the data directory", source, target, path)
+		}
+	}
+	if err := files.Rename(source, target); err != nil {
+		return addStorageCode(err)
+	}
+	n.logger.Info("the restored file of the instance with the node's name is moved", "path", target)
+	return addStorageCode(errors.Join(files.SyncDirectory(filepath.Dir(target)), files.SyncDirectory(filepath.Dir(source))))
+}
+
+// classifyDatabaseFiles precedes the opening of the log. It records the restored files among those of instances, and returns the empty ones
+// and the missing ones, such as the targets of symbolic links.
+func (n *Node) classifyDatabaseFiles(instances []string) (empty, missing []string, _ error) {
 	versions, rewritten := map[string]engine.FileVersion{}, map[string]engine.FileVersion{}
 	for _, name := range instances {
 		if version, isRewritten := engine.ReadRewrittenVersion(n.getDatabasePath(name), name, n.options.Environment); isRewritten {
@@ -30,7 +58,9 @@ func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ erro
 		}
 		switch {
 		case base.GetCode(err) == base.CodeWrongDatabase: // Its group would displace the right backup.
-			return nil, fmt.Errorf("restored file %s: %w", n.getDatabasePath(name), err)
+			return nil, nil, fmt.Errorf("restored file %s: %w", n.getDatabasePath(name), err)
+		case errors.Is(err, fs.ErrNotExist):
+			missing = append(missing, name)
 		case err != nil:
 			n.logger.Warn("the database file cannot restore its instance", "instance", name, "error", err)
 		case kind == engine.BackupFile:
@@ -43,7 +73,7 @@ func (n *Node) classifyDatabaseFiles(instances []string) (empty []string, _ erro
 		}
 	}
 	n.update(func() { n.formation.files.versions, n.formation.files.rewritten = versions, rewritten })
-	return empty, nil
+	return empty, missing, nil
 }
 
 func (n *Node) restoreGroups() {

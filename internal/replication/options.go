@@ -80,6 +80,8 @@ type Database interface {
 type currentMarker interface {
 	// MarkCurrent tells backups that the copy has every commit that was known at the previous call. It reports false if it must be repeated.
 	MarkCurrent() bool
+	// HasWaitingBackup reports whether a backup may be waiting for MarkCurrent.
+	HasWaitingBackup() bool
 }
 
 // pagedDatabase is a Database whose snapshot can be read in pieces of less than Limits.ChunkBytes.

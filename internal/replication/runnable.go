@@ -87,7 +87,7 @@ func (g *group) describeFitness(status *Status) {
 	isBelowLowerBound := g.log.getLast().isBefore(g.LowerBound)
 	status.BlockingReason, status.IsVoter = string(g.findBlockingReason()), own.IsVoter
 	status.HasConflict = g.conflict != "" && strings.HasPrefix(status.Problem, g.conflict)
-	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.isForked() || status.HasConflict
+	status.HasLocalFault = n.log.err != nil || g.databaseErr != nil || g.isFailingToStoreSnapshot() || g.isForked() || status.HasConflict
 	status.NeedsForce = isBelowLowerBound && own.IsVoter || g.confirmation != nil && len(g.listMissingVoters()) == 0 && !g.hasTrustworthyReplies()
 	// A reader delays only the database, which the log can restore.
 	isRecovered := g.isUsable || g.canFinishRecovery && (g.isBusy || n.clock-g.appliedAt <= n.getTimeouts(nil).congestion)

@@ -149,6 +149,11 @@ func (s storage) CreateSnapshot(instance string) (replication.SnapshotWriter, er
 	return &snapshotWriter{storage: s, instance: instance, File: file}, file.Truncate(0)
 }
 
+func (s storage) hasDatabase(instance string) bool {
+	_, err := s.fileSystem.OpenFile(instance)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (s storage) Remove(instance string) error {
 	if err := s.fileSystem.Remove(instance); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -174,6 +179,8 @@ type database struct {
 	pendingGrowth int64
 	isInUse       bool
 	slices        sliceJoiner
+	// waitingBackup is nil unless a backup waits for MarkCurrent.
+	waitingBackup *waitingBackup
 }
 
 // sliceJoiner collects the slices of a large change.
@@ -332,7 +339,11 @@ func (d *database) MarkCurrent() bool {
 	r := d.process.host.run
 	r.Sleep(world.DrawLogUniform(r.Random(), 10*time.Microsecond, 5*time.Millisecond))
 	r.counters["current_marks"]++
-	return r.Random().IntN(10) > 0
+	if r.Random().IntN(10) == 0 {
+		return false
+	}
+	d.advanceBackup()
+	return true
 }
 
 func (d *database) VerifyNext(int) (bool, error) {
@@ -362,7 +373,7 @@ type snapshotWriter struct {
 }
 
 func (w *snapshotWriter) Write(data []byte) (int, error) {
-	if w.storage.process.host.hasSnapshotFault {
+	if h := w.storage.process.host; h.hasSnapshotFault || h.hasSpaceForOneCopy && w.storage.hasDatabase(w.instance) {
 		return 0, base.Errorf(base.CodeDiskFull, "no space for the snapshot")
 	}
 	count, err := w.WriteAt(data, int64(w.size))
