@@ -35,11 +35,11 @@ A repeated backup keeps the files of the last hour, and any other DIRECTORY with
 WAL grows until its copy is transferred.
 
 FILE is DataDirectory/NODE.db.replicas/INSTANCE.db, or DataDirectory/NODE.db for the instance with the node's name.
-For a crashed single copy, the command first applies the log to FILE, so run it as the service's user. A follower's
-file can be a second behind, and the follower may be unable to take over while it is read. A replica that is stopped,
-paused, catching up or without a leader needs --allow-stale. A stopped single copy does not. A replica with a partial
-commit or an outdated page is always refused, and so is a new database that is fenced. Restore only results of this command: beside
-its log, a plain copy of FILE can be brought up to date instead.`,
+For a crashed single copy, the command first applies the log to FILE, so run it as the service's user. The copy has
+every commit from before the command, and a follower may be unable to take over while it is read. A replica that is
+stopped, paused, catching up or without a majority needs --allow-stale. A stopped single copy does not. A replica with
+a partial commit or an outdated page is always refused, and so is a new database that is fenced. Restore only results
+of this command: beside its log, a plain copy of FILE can be brought up to date instead.`,
 		Example: "  callkernel backup -s payments /backups/payments-2027-01-10\n  callkernel backup --database payments-1.db /backups/payments-1.db",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -86,7 +86,7 @@ func (c *cli) waitUntilCurrent(ctx context.Context, reader *database.Reader) err
 	if err := reader.WaitUntilCurrent(waitContext); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 		return err
 	}
-	return c.newStaleReplicaError("it has no leader or is catching up, its node is paused, or its log is not beside it")
+	return c.newStaleReplicaError("it reaches no majority or is catching up, its node is paused, or its log is not beside it")
 }
 
 func (c *cli) newStaleReplicaError(cause string) error {

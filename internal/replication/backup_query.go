@@ -60,7 +60,7 @@ func (g *group) recordBackupReply(p *peer, m *message) {
 
 // hasQueriedCommits reports whether the database has every commit from before the query.
 func (g *group) hasQueriedCommits() bool {
-	if !g.hasBackupQuorum() || g.isForked() {
+	if !g.hasBackupQuorum() {
 		return false
 	}
 	q := g.backupQuery
