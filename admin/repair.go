@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -35,10 +36,22 @@ func (c controller) Repair(ctx context.Context, request adminapi.RepairRequest, 
 		return result, base.Errorf(base.CodeInvalidArgument, "timeout_ns is %d and copy_bytes is %d; expected positive numbers",
 			request.Timeout, request.CopyBytes)
 	}
-	scriptHash := sha256.Sum256([]byte(request.Script))
-	r := &repair{controller: c, request: request, scriptHash: hex.EncodeToString(scriptHash[:])}
+	r := &repair{controller: c, request: request, scriptHash: hashScript(request.Script)}
+	r.variantHashes = listVariantHashes(request.Script)
 	err := c.runUntilStopped(ctx, func(ctx context.Context) error { return r.run(ctx, copyFile) })
 	return r.result, err
+}
+
+func hashScript(script string) string {
+	hash := sha256.Sum256([]byte(script))
+	return hex.EncodeToString(hash[:])
+}
+
+// listVariantHashes returns the keys of repairs whose script differs only in its line endings or surrounding white space. The first of such
+// repairs is also stored under the first key. Earlier releases stored only the hash of the exact text.
+func listVariantHashes(script string) []string {
+	withLF := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(script)
+	return []string{"normalized:" + hashScript(strings.TrimSpace(withLF)), hashScript(withLF), hashScript(strings.ReplaceAll(withLF, "\n", "\r\n"))}
 }
 
 // repair serves one adminapi.RepairRequest.
@@ -47,6 +60,7 @@ type repair struct {
 
 	request              adminapi.RepairRequest
 	scriptHash, copyPath string
+	variantHashes        []string
 	copyMeta             record.Meta
 	result               adminapi.RepairResult
 }
@@ -87,8 +101,27 @@ func (r *repair) findEarlierResult(reader store.Reader) error {
 		return base.Errorf(base.CodeIdempotencyConflict, "%s applied this script at %s with another copy; "+
 			"use that copy to continue that repair, or pass --again to apply the script a second time",
 			latest.Operator, latest.AppliedAt.UTC().Format(time.RFC3339))
+	case err != nil || r.request.Again:
+		return err
 	}
-	return err
+	return r.refuseAppliedVariant(reader)
+}
+
+// refuseAppliedVariant does not report the script as applied, since a line ending inside a string is part of its value.
+func (r *repair) refuseAppliedVariant(reader store.Reader) error {
+	for _, hash := range r.variantHashes {
+		earlier, err := reader.ListRepairs(hash)
+		if err != nil {
+			return err
+		}
+		if len(earlier) > 0 {
+			latest := earlier[len(earlier)-1]
+			return base.Errorf(base.CodeIdempotencyConflict, "%s applied this script at %s with other line endings or surrounding white space; "+
+				"use that file to continue that repair, or pass --again to apply the script a second time",
+				latest.Operator, latest.AppliedAt.UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 func (r *repair) removeCopy() {
@@ -208,9 +241,17 @@ func (r *repair) changeRows(ctx context.Context, tx *database.Tx) error {
 	if err != nil {
 		return err
 	}
-	return store.SaveRepair(tx, store.Repair{
+	applied := store.Repair{
 		ScriptHash: r.scriptHash, CopyHash: r.request.CopyHash, AppliedAt: startTime, Operator: r.request.Operator, Changes: string(encoded),
-	})
+	}
+	if err := store.SaveRepair(tx, applied); err != nil {
+		return err
+	}
+	applied.ScriptHash = r.variantHashes[0]
+	if earlier, err := store.NewReader(tx).ListRepairs(applied.ScriptHash); err != nil || len(earlier) > 0 {
+		return err
+	}
+	return store.SaveRepair(tx, applied)
 }
 
 // contextReader fails once ctx has ended.

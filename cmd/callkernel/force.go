@@ -65,7 +65,10 @@ func mayBeElecting(replicas []adminapi.Replica) bool {
 // chooseForcedReplica returns the best of the sorted replicas, or one with a restored file if none has data.
 func chooseForcedReplica(name string, replicas []adminapi.Replica) (adminapi.Replica, error) {
 	bestIndex := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasData })
-	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.Leader != "" }); index >= 0 && bestIndex >= 0 {
+	// An instance with two histories has a leader, but stays stopped while the nodes of the other history do not answer.
+	isStopped := slices.ContainsFunc(replicas, func(replica adminapi.Replica) bool { return replica.HasUnreachableFork })
+	if index := slices.IndexFunc(replicas, func(replica adminapi.Replica) bool { return replica.Leader != "" }); index >= 0 && bestIndex >= 0 &&
+		!isStopped {
 		return adminapi.Replica{}, newExitError(exitFailure, "instance %s has the leader %s, so it has not lost its majority", name, replicas[index].Leader)
 	}
 	if bestIndex < 0 {

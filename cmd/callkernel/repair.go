@@ -35,9 +35,10 @@ that instance's copy, DIRECTORY/INSTANCE.db, as the schema "restored". Calls wai
 script once, so an interrupted repair can be repeated.
 
 A script has at most 1 MiB, and follows the rules of Kernel.Migrate: foreign keys are checked at the end and do not
-cascade. Triggers fire, and their rows are counted. An edited script counts as a new one. Each run uploads the copy,
-so the node needs that much free space; to shrink it, drop your other tables from it and run VACUUM. A merged file, a
-damaged copy, and one of another instance or deployment are refused.`,
+cascade. Triggers fire, and their rows are counted. TEMP tables end with the script. An edited script counts as a new
+one, unless only its line endings or surrounding white space differ. Each run uploads the copy, so the node needs that
+much free space; to shrink it, drop your other tables from it and run VACUUM. A merged file, a damaged copy, and one of
+another instance or deployment are refused.`,
 		Example: `  echo 'INSERT OR IGNORE INTO bookings SELECT * FROM restored.bookings' > repair.sql
   callkernel repair -s booking --from restored repair.sql --dry-run`,
 		Args: cobra.ExactArgs(1),
@@ -49,7 +50,7 @@ damaged copy, and one of another instance or deployment are refused.`,
 	flags.StringVar(&options.copyDirectory, "from", "", "the `DIRECTORY` that restore or backup has written")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the row counts, and discard the changes")
 	flags.BoolVar(&options.isConfirmed, "yes", false, "commit the changes")
-	flags.BoolVar(&options.Again, "again", false, "allow a script that was applied before with another copy")
+	flags.BoolVar(&options.Again, "again", false, "allow a script that was applied before with another copy or other line endings")
 	flags.DurationVar(&options.ScriptTimeout, "script-timeout", 30*time.Second, "timeout of the script on each instance")
 	cobra.CheckErr(command.MarkFlagRequired("from"))
 	command.MarkFlagsOneRequired("dry-run", "yes")

@@ -99,6 +99,8 @@ type ReplicaStats struct {
 	LastIndex uint64 `json:"last_index"`
 	// HasRestoredFile says that the node has a backup from which the instance continues if no replica has data.
 	HasRestoredFile bool `json:"has_restored_file,omitempty"`
+	// HasUnreachableFork says that the instance is stopped because it has two histories, and that a node which has shown that does not answer.
+	HasUnreachableFork bool `json:"has_unreachable_fork,omitempty"`
 	// Problem says why the instance waits or this node cannot run it, or is empty.
 	Problem string        `json:"problem,omitempty"`
 	Members []MemberStats `json:"members,omitempty"`

@@ -64,16 +64,27 @@ func ImportBackup(
 	return cmp.Or(receiveErr, err)
 }
 
+// CheckHasNoJournal precedes the creation of a database at path, to which SQLite would apply another database's leftover WAL or journal.
+func CheckHasNoJournal(path string) error {
+	for _, suffix := range []string{walSuffix, journalSuffix} {
+		if _, err := os.Lstat(path + suffix); err == nil {
+			return base.Errorf(base.CodeInvalidArgument, "%q: %w, and SQLite would apply it to the new database; delete it, or use another path",
+				path+suffix, fs.ErrExist)
+		}
+	}
+	return nil
+}
+
 // createBackup calls writePages to fill an empty file.
 func (f fileSet) createBackup(ctx context.Context, destination string, edits []func(Querier) error, writePages func(partial fileSet) error) error {
 	if err := ValidatePath(destination); err != nil {
 		return err
 	}
-	// SQLite would apply another database's leftover WAL or journal to the copy.
-	for _, path := range []string{destination, destination + "-wal", destination + "-journal"} {
-		if _, err := os.Lstat(path); err == nil {
-			return base.Errorf(base.CodeInvalidArgument, "backup destination %q: %w", path, fs.ErrExist)
-		}
+	if _, err := os.Lstat(destination); err == nil {
+		return base.Errorf(base.CodeInvalidArgument, "backup destination %q: %w", destination, fs.ErrExist)
+	}
+	if err := CheckHasNoJournal(destination); err != nil {
+		return err
 	}
 	switch err := f.writeBackup(ctx, destination, edits, writePages); {
 	case err == nil || errors.Is(err, ctx.Err()):

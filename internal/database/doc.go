@@ -11,6 +11,7 @@
 //	PATH-apply-lock      empty; it keeps a backup and a follower's writes apart
 //	PATH-current-lock    empty; changes of its lock tell a backup that the replica keeps up with the commits
 //	PATH-backup-lock     empty; its lock tells the node that a backup waits for those changes
+//	PATH-commit-index    the log index of a single copy's latest commit, which reveals a log that was rolled back after a crash
 //	PATH-closed          the header at the last clean close, from which a replica regains its position after VACUUM
 //	PATH-checksums       the checksums of the written pages; ignored if it is missing, damaged or from another state
 //	PATH-replaced        a replica's earlier file, until the snapshot that has replaced it is verified
@@ -18,7 +19,7 @@
 //	                     temporary: the first Open of an existing database, a snapshot in transfer, and SQLite's sorts
 //
 // PATH.replicas has the node's log. Beside that, the empty file identity-ID tells the directory from a copy of it, and parts-ID holds
-// a large commit until it is applied and synced.
+// a large commit until it is applied and synced. fork-INSTANCE exists while an instance is stopped because it has two histories.
 //
 // # Lost writes and misreads
 //

@@ -150,7 +150,7 @@ func (f fileSet) removeFiles(suffixes ...string) error {
 func (f fileSet) removeDatabase() error {
 	return errors.Join(f.removeReplacedDatabase(),
 		f.removeFiles(walSuffix, walLinkSuffix, indexSuffix, journalSuffix, applyLockSuffix, currentLockSuffix, backupLockSuffix),
-		f.removeFiles(closeRecordSuffix, checksumSuffix, snapshotSuffix, RepairCopySuffix, ""), f.syncDirectory())
+		f.removeFiles(closeRecordSuffix, checksumSuffix, commitIndexSuffix, snapshotSuffix, RepairCopySuffix, ""), f.syncDirectory())
 }
 
 func (f fileSet) syncDirectory() error { return f.SyncDirectory(filepath.Dir(f.path)) }

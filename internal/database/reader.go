@@ -42,6 +42,8 @@ func (r *Reader) connect() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Only a leader sets the shared value, and it excludes other programs' frames.
+	layer.SetForeignWALIndex(conn.Conn, func() bool { return conn.IsReadingWAL() && conn.GetSharedValue().Load() != 0 })
 	header, err := pagefile.ReadHeader(conn.GetDatabaseFile())
 	if layer.IsDisabled = !header.IsDatabase() || !header.HasLabel(); err == nil && !layer.IsDisabled {
 		layer.IsDisabled, err = pagefile.HasForeignWrite(conn.GetDatabaseFile(), &header)

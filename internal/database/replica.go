@@ -77,6 +77,9 @@ type Replica struct {
 	presence system.FilePresence
 	// currentLock is nil unless MarkCurrent holds it.
 	currentLock io.Closer
+	// commitIndexFile is nil before the first RecordCommitIndex.
+	commitIndexFile   base.File
+	commitIndexBuffer [commitIndexFileBytes]byte
 	// walSyncs is shared with the WAL of the DB to which the file is lent.
 	walSyncs       system.SyncTracker
 	operationCount atomic.Int32

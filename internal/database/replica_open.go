@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -140,7 +141,7 @@ func (r *Replica) reopenPreparedFile() error {
 	if err := (pagefile.ExpectedCopy{Pages: db.layer.Expected.Pages}).CheckFile(r.file); err != nil {
 		return err
 	}
-	return r.files.removeFiles(checksumSuffix)
+	return r.files.removeFiles(checksumSuffix, commitIndexSuffix)
 }
 
 func (r *Replica) continueFrom(durable Position, wasClosed bool) error {
@@ -170,7 +171,7 @@ func (r *Replica) continueFrom(durable Position, wasClosed bool) error {
 		return err
 	}
 	if label.IsClean {
-		return r.detectForeignChanges()
+		return cmp.Or(r.files.removeFiles(commitIndexSuffix), r.detectForeignChanges()) // That file is from another state.
 	}
 	return nil
 }
@@ -335,7 +336,7 @@ func (r *Replica) markClean() error {
 	}
 	r.saveCloseRecord()
 	r.saveChecksums(true)
-	return r.files.removeFiles(currentLockSuffix)
+	return r.files.removeFiles(currentLockSuffix, commitIndexSuffix)
 }
 
 // Remove closes the replica and deletes its files, except the lock file.
@@ -362,6 +363,7 @@ func (r *Replica) releaseFiles() (err error) {
 	}
 	r.endSlices()
 	r.releaseCurrentLock()
+	r.closeCommitIndexFile()
 	if r.file != nil {
 		err = r.file.Close()
 	}

@@ -195,7 +195,10 @@ func (w *SnapshotWriter) replaceDatabase(size int64) error {
 	for _, step := range []func() error{
 		func() error { return w.file.Truncate(size) }, w.Sync, w.files.keepReplacedDatabase,
 		// SQLite would apply the old WAL to the new file.
-		func() error { return w.files.removeFiles(walSuffix, indexSuffix, journalSuffix, checksumSuffix) }, w.files.syncDirectory,
+		func() error {
+			return w.files.removeFiles(walSuffix, indexSuffix, journalSuffix, checksumSuffix, commitIndexSuffix)
+		},
+		w.files.syncDirectory,
 		func() error { return w.files.Rename(w.files.path+snapshotSuffix, w.files.path) }, w.files.syncDirectory,
 	} {
 		if err := step(); err != nil {

@@ -131,6 +131,32 @@ func TestDamagedWALIndexGivesNoEarlierVersion(t *testing.T) {
 	}
 }
 
+func TestDamagedWALIndexGivesReaderNoEarlierVersion(t *testing.T) {
+	l := openIndexedLeader(t)
+	reader := openTestReader(t, l.options.Path)
+	readTotal := func() (total int64, _ error) {
+		err := reader.Read(t.Context(), func(querier Querier) error {
+			return querier.Query(selectTotal, func(row Row) error {
+				total = row.Int(0)
+				return nil
+			})
+		})
+		return total, err
+	}
+	for round := range 6 {
+		if round == 3 {
+			require.NoError(t, l.checkpointer.checkpoint())
+		}
+		require.NoError(t, l.deposit(0))
+		total, err := readTotal()
+		require.NoError(t, err)
+		require.Equal(t, l.total, total)
+	}
+	l.writeIndex(make([]byte, hashTableBytes), hashTableOffset)
+	_, err := readTotal()
+	require.ErrorContains(t, err, "WAL index")
+}
+
 func TestDamagedWALIndexHidesNoFrameOfTheOpenTransaction(t *testing.T) {
 	l := openIndexedLeader(t)
 	require.NoError(t, l.Exec("UPDATE accounts SET balance = 1"))

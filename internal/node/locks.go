@@ -32,6 +32,8 @@ type lockState struct {
 
 	isUnsaved, isSaving bool
 	nextSaveTime        time.Duration
+	// saveErr is the result of the latest save.
+	saveErr error
 	// firstLockTime is when the running node got the first lock of its service, or 0.
 	firstLockTime time.Duration
 }
@@ -278,11 +280,12 @@ func (n *Node) saveLocks() {
 		err := membership.SaveLocks(n.options.Environment.FileSystem, n.getReplicaDirectory(), stored)
 		n.update(func() {
 			if state.isSaving = false; err != nil {
-				if state.nextSaveTime == 0 {
+				if state.saveErr == nil {
 					n.logger.Warn("saving the accepted locks failed, and is repeated", "error", err)
 				}
 				state.isUnsaved, state.nextSaveTime = true, n.getTime()+reportInterval
 			}
+			state.saveErr = err
 			notifyAll(&n.fileTaskWaiters)
 		})
 	})
@@ -311,7 +314,7 @@ func getMessage(err error) string {
 	return err.Error()
 }
 
-// explainLockErrors describes the first lock file that the node has not accepted, or returns "".
+// explainLockErrors describes the first lock file that the node has not accepted or stored, or returns "".
 func (n *Node) explainLockErrors() string {
 	locks := n.options.GetDirectory().GetLocks()
 	for _, service := range slices.Sorted(maps.Keys(locks)) {
@@ -323,6 +326,10 @@ func (n *Node) explainLockErrors() string {
 		} else if state.Err != nil {
 			return fmt.Sprintf(`The lock file of service %s is invalid: %v. Replace it with the output of "callkernel init %[1]s".`, service, state.Err)
 		}
+	}
+	if err := n.locks.saveErr; err != nil {
+		return fmt.Sprintf("The node cannot store its accepted locks, so a crash would make it forget which databases are retired: %v. "+
+			"Free space on its disk, or replace that.", err)
 	}
 	return ""
 }

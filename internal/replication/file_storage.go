@@ -40,7 +40,10 @@ func (s fileStorage) Remove(instance string) error {
 
 type fileDatabase struct{ *database.Replica }
 
-var _ currentMarker = fileDatabase{}
+var (
+	_ currentMarker  = fileDatabase{}
+	_ commitRecorder = fileDatabase{}
+)
 
 func wrapReplica(replica *database.Replica, err error) (Database, error) {
 	if err != nil {

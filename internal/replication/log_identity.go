@@ -25,32 +25,43 @@ func (n *Node) checkLogIdentity() error {
 	if err != nil {
 		return err
 	}
-	names, err := files.ListDirectory(directory)
+	storedNames, err := n.listIdentityFiles()
 	if err != nil {
 		return err
 	}
 	ownName := fmt.Sprintf("%s%016x", identityFilePrefix, xxhash.Sum64String(identity))
-	storedNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, identityFilePrefix) })
 	if slices.Equal(storedNames, []string{ownName}) {
 		return nil
 	}
-	if instances := n.listSolelyHeldInstances(); len(storedNames) > 0 && len(instances) > 0 {
+	if len(storedNames) > 0 && slices.ContainsFunc(n.groups, (*group).isSolelyHeld) {
 		return base.Errorf(base.CodeWrongDatabase, "%s is a copy of a data directory, and no other replica can confirm that it has every commit of %s. "+
 			"If other nodes have these instances, start with an empty directory. "+
 			`To restore from it, run "callkernel backup" on each of its databases, and start the node with only the resulting files. `+
 			"If you have moved the directory, and its original has not run since, delete %s",
-			directory, strings.Join(instances, ", "), filepath.Join(directory, storedNames[0]))
+			directory, strings.Join(n.listSolelyHeldInstances(), ", "), filepath.Join(directory, storedNames[0]))
 	}
-	for _, name := range storedNames {
-		if err := files.Remove(filepath.Join(directory, name)); err != nil {
-			return err
-		}
+	if err := n.removeLogIdentity(); err != nil {
+		return err
 	}
 	file, err := files.CreateFile(filepath.Join(directory, ownName))
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Close(), files.SyncDirectory(directory))
+}
+
+func (n *Node) listIdentityFiles() ([]string, error) {
+	names, err := n.options.Environment.FileSystem.ListDirectory(n.options.LogDirectory)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, identityFilePrefix) }), err
+}
+
+// removeLogIdentity makes the next checkLogIdentity accept any files, for which it needs no mutex.
+func (n *Node) removeLogIdentity() error {
+	names, err := n.listIdentityFiles()
+	for _, name := range names {
+		err = errors.Join(err, n.options.Environment.FileSystem.Remove(filepath.Join(n.options.LogDirectory, name)))
+	}
+	return err
 }
 
 // listSolelyHeldInstances returns the instances whose commits no other voter has.

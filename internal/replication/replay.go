@@ -47,7 +47,7 @@ func ReplayLog(environment base.Environment, logDirectory, instance, path string
 	if label, err := database.ReadLabel(path, environment); err == nil && label.IsClean && label.Position.Index >= g.changeIndex {
 		return nil
 	}
-	opened, err := n.options.Storage.Open(instance, g.Durable)
+	opened, err := g.prepareOpen()()
 	if err != nil {
 		return err
 	}

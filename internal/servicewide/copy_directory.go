@@ -34,15 +34,22 @@ func syncDirectory(path string) error {
 // earlier command.
 func lockCopyDirectory(directory string, updateMarker func(markerPath string) error) (*flock.Flock, error) {
 	markerPath := filepath.Join(directory, IncompleteMarker)
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, base.Errorf(base.CodeInvalidArgument, "the output directory: %w", err)
+	}
 	if _, err := os.Stat(markerPath); err != nil {
-		entries, err := os.ReadDir(directory)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, base.Errorf(base.CodeInvalidArgument, "the output directory: %w", err)
-		}
 		// A repetition would take such a file for one of its own.
 		if index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) == ".db" }); index >= 0 {
 			return nil, base.Errorf(base.CodeInvalidArgument, "%q already has a database, %s; give each backup or restore a directory of its own",
 				directory, entries[index].Name())
+		}
+	}
+	for _, entry := range entries {
+		if index := strings.LastIndex(entry.Name(), ".db-"); index >= 0 {
+			if err := database.CheckHasNoJournal(GetCopyPath(directory, entry.Name()[:index])); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {

@@ -16,6 +16,7 @@ import (
 	_ "modernc.org/sqlite" // The merged file is an ordinary database, without the kernel's file layer.
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
 )
 
 // InstanceColumn is the first column of each table of a merged file.
@@ -35,6 +36,9 @@ const listColumnsQuery = `
 func (r *FileRestore) WriteMergedFile(ctx context.Context, path string) ([]RestoredFile, error) {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return nil, base.Errorf(base.CodeInvalidArgument, "the merged file %q: %w", path, cmp.Or(err, fs.ErrExist))
+	}
+	if err := database.CheckHasNoJournal(path); err != nil {
+		return nil, err
 	}
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return nil, base.Errorf(base.CodeInvalidArgument, "the directory of the merged file: %w", err)

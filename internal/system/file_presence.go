@@ -10,6 +10,9 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/rawio"
 )
 
+// ErrFileReplaced is in the chain of the error of FilePresence.CheckFiles.
+var ErrFileReplaced = errors.New("was deleted, moved or replaced while the database was open")
+
 // FilePresence detects files of the operating system that were deleted or replaced while they are open. Writes and syncs
 // still succeed then, but the next start does not find them. The zero value checks no file.
 type FilePresence struct{ openFiles []recordedFile }
@@ -42,7 +45,7 @@ func (p *FilePresence) CheckFiles() error {
 		}
 		current, err := os.Stat(file.path)
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && !os.SameFile(file.info, current) {
-			return base.Errorf(base.CodeStorageFailed, "%q was deleted, moved or replaced while the database was open", file.path)
+			return base.Errorf(base.CodeStorageFailed, "%q %w", file.path, ErrFileReplaced)
 		}
 	}
 	return nil

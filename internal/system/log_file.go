@@ -3,7 +3,9 @@ package system
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -56,6 +58,44 @@ func (f *systemLogFile) WriteSynced(data []byte, offset int64) error {
 	err := f.direct.Close()
 	f.direct = nil
 	return errors.Join(err, f.writeBuffered(data, offset))
+}
+
+// RestorePath copies the content to its path, unless it still has that, and continues with the copy. Another file at that path gets
+// the suffix ".replaced".
+func (f *systemLogFile) RestorePath() error {
+	if f.presence.CheckFiles() == nil {
+		return nil
+	}
+	partialPath, files := f.path+".partial", systemFileSystem{hooks: f.hooks}
+	if err := copyToPath(f.File, partialPath); err != nil {
+		_ = os.Remove(partialPath) // err is the cause.
+		return err
+	}
+	if err := os.Rename(f.path, f.path+".replaced"); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(partialPath, f.path); err != nil {
+		return err
+	}
+	if err := files.SyncDirectory(filepath.Dir(f.path)); err != nil {
+		return err
+	}
+	restored, err := files.CreateLogFile(f.path)
+	if err != nil {
+		return err
+	}
+	_ = f.Close() // The copy has the content.
+	*f = *restored.(*systemLogFile)
+	return nil
+}
+
+func copyToPath(source base.File, path string) error {
+	target, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, base.FileMode)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, io.NewSectionReader(source, 0, math.MaxInt64))
+	return errors.Join(err, target.Sync(), target.Close())
 }
 
 func (f *systemLogFile) writeBuffered(data []byte, offset int64) error {

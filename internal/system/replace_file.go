@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 )
 
-// ReplaceFile creates or atomically replaces the file at path.
+// ReplaceFile creates or atomically replaces the file at path, durably.
 func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {
@@ -19,6 +19,9 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
+	}
+	if err := (systemFileSystem{}).SyncDirectory(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("sync the directory of %s: %w", path, err)
 	}
 	return nil
 }

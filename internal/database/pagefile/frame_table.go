@@ -1,6 +1,8 @@
 package pagefile
 
 import (
+	"errors"
+	"io"
 	"sync"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -161,19 +163,56 @@ func (t *FrameTable) checkVersion(walIndex WALIndex, pageNumber uint32, page []b
 type versionCheck struct {
 	table    *FrameTable
 	walIndex WALIndex
+	// canReadFrames is nil unless table is filled from wal, because the connection does not share that of the writer.
+	canReadFrames func() bool
+	wal           io.ReaderAt
+}
+
+func (c *versionCheck) isEnabled() bool {
+	return c.table != nil && (c.canReadFrames == nil || c.canReadFrames())
+}
+
+// readFrames extends the table to the connection's snapshot.
+func (c *versionCheck) readFrames(pageBytes int) error {
+	t := c.table
+	salt, frameCount, _ := c.walIndex.GetWALSnapshot()
+	if salt != t.salt {
+		t.recordRestart(salt)
+	}
+	for index := len(t.frames); index < frameCount; index++ {
+		var header frameHeader
+		var trailer [TrailerBytes]byte
+		if err := errors.Join(readWithZeroFill(c.wal, header[:], getFrameOffset(index, pageBytes)),
+			readWithZeroFill(c.wal, trailer[:], getFrameOffset(index+1, pageBytes)-TrailerBytes)); err != nil {
+			return err
+		}
+		if err := c.checkIndexEntry(index, header.getPageNumber()); err != nil {
+			return err
+		}
+		if err := t.recordFrame(index, header.getPageNumber()); err != nil {
+			return err
+		}
+		t.checksums.setChecksum(index, getShortChecksum(trailer[:]))
+	}
+	return nil
 }
 
 // checkPage takes what SQLite has read for the page with pageNumber.
 func (c *versionCheck) checkPage(pageNumber uint32, page []byte) error {
-	if c.table == nil {
+	if !c.isEnabled() {
 		return nil
+	}
+	if c.canReadFrames != nil {
+		if err := c.readFrames(len(page)); err != nil {
+			return err
+		}
 	}
 	return c.table.checkVersion(c.walIndex, pageNumber, page)
 }
 
 // checkIndexEntry fails if SQLite takes the frame with frameIndex for another page than pageNumber.
 func (c *versionCheck) checkIndexEntry(frameIndex int, pageNumber uint32) error {
-	if c.table == nil {
+	if !c.isEnabled() {
 		return nil
 	}
 	if indexed := c.walIndex.GetIndexedPageNumber(frameIndex); indexed != pageNumber {

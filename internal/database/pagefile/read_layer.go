@@ -23,7 +23,13 @@ type ReadLayer struct {
 
 // SetWALIndex makes the layer check the index through which its connection reads.
 func (l *ReadLayer) SetWALIndex(walIndex WALIndex) {
-	l.versions = versionCheck{l.Expected.Versions, walIndex}
+	l.versions.table, l.versions.walIndex = l.Expected.Versions, walIndex
+}
+
+// SetForeignWALIndex is SetWALIndex without Expected. It takes the versions from the WAL's frames, while canReadFrames reports that those of
+// the snapshot have checksums and cannot be overwritten.
+func (l *ReadLayer) SetForeignWALIndex(walIndex WALIndex, canReadFrames func() bool) {
+	l.versions.table, l.versions.walIndex, l.versions.canReadFrames = &FrameTable{checksums: &ChecksumTable{}}, walIndex, canReadFrames
 }
 
 // WrapDatabase returns the file that SQLite uses as the database.
@@ -33,7 +39,7 @@ func (l *ReadLayer) WrapDatabase(file base.File) base.File {
 
 // WrapWAL returns the file that SQLite uses as the WAL.
 func (l *ReadLayer) WrapWAL(file base.File) (base.File, error) {
-	l.hasWAL = true
+	l.hasWAL, l.versions.wal = true, file
 	return &checkedWAL{File: file, layer: l, expected: l.Expected.Frames, versions: &l.versions, checkVersion: l.versions.checkPage}, nil
 }
 

@@ -59,7 +59,7 @@ func (l *WriteLayer) LimitGrowth(maxBytes int64, err error) {
 
 // SetWALIndex makes the layer check the index through which its connection reads.
 func (l *WriteLayer) SetWALIndex(walIndex WALIndex) {
-	l.versions = versionCheck{l.Expected.Versions, walIndex}
+	l.versions = versionCheck{table: l.Expected.Versions, walIndex: walIndex}
 }
 
 // checkVersion takes each page that the writer reads, except in a checkpoint, which checkCheckpoint verifies as a whole.

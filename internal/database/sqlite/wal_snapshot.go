@@ -12,18 +12,28 @@ const indexedFramesOffset = 136
 // GetWALSnapshot returns the salt of the WAL as the open transaction sees it, and the number of frames that it may read, including its
 // own. isOpen is false without a transaction in WAL mode. It may be called during a read of the Layer.
 func (c *Conn) GetWALSnapshot() (salt [8]byte, frameCount int, isOpen bool) {
-	if c.isClosing {
+	wal := c.findWAL()
+	if wal == nil {
 		return salt, 0, false
 	}
-	tree := getPointer[sqlite3.TBtree](getPointer[sqlite3.TDb](getPointer[sqlite3.Tsqlite3](c.handle).FaDb).FpBt)
-	address := getPointer[sqlite3.TPager](getPointer[sqlite3.TBtShared](tree.FpBt).FpPager).FpWal
-	if address == 0 {
-		return salt, 0, false
-	}
-	wal := getPointer[sqlite3.TWal](address)
 	binary.NativeEndian.PutUint32(salt[:], wal.Fhdr.FaSalt[0])
 	binary.NativeEndian.PutUint32(salt[4:], wal.Fhdr.FaSalt[1])
 	return salt, int(wal.Fhdr.FmxFrame), wal.FreadLock >= 0
+}
+
+// IsReadingWAL reports whether the open transaction uses the WAL, whose frames then cannot be overwritten.
+func (c *Conn) IsReadingWAL() bool {
+	wal := c.findWAL()
+	return wal != nil && wal.FreadLock > 0
+}
+
+// findWAL returns nil unless the main database has an open WAL.
+func (c *Conn) findWAL() *sqlite3.TWal {
+	if c.isClosing {
+		return nil
+	}
+	tree := getPointer[sqlite3.TBtree](getPointer[sqlite3.TDb](getPointer[sqlite3.Tsqlite3](c.handle).FaDb).FpBt)
+	return getPointer[sqlite3.TWal](getPointer[sqlite3.TPager](getPointer[sqlite3.TBtShared](tree.FpBt).FpPager).FpWal)
 }
 
 // GetIndexedPageNumber returns the page that the WAL index has for the frame with the zero-based frameIndex, or 0 if that part of the

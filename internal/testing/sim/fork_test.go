@@ -14,31 +14,7 @@ import (
 func TestTwoHistoriesStopTheInstanceOnEveryNodeUntilOneIsDeleted(t *testing.T) {
 	trucks := callkernel.Service{Name: "trucks", Instances: 1, Keyed: true, DNS: "trucks:7000", Replicas: 1}
 	assert.Empty(t, runOperatorScript(1, trucks, 1, func(o *orchestrator) error {
-		o.monitor.isStopped = true
-		killNode(o.caller) // It would fence the image.
-		restored := o.machines[0]
-		image := restored.Disk.TakeDurableSnapshot()
-		voters := o.addNodes(2)
-		o.Sleep(20 * time.Second)
-		o.setReplicaCount(3)
-		for _, m := range o.machines {
-			killNode(m)
-		}
-		o.unpublishNodes(voters...)
-		restored.Disk.LosePower()
-		restored.Disk.RestoreSnapshot(image)
-		o.Services[0].Replicas = 1
-		restored.Start()
-		o.Sleep(5 * time.Second)
-		imageSide := append(o.addNodes(2), restored)
-		o.Sleep(20 * time.Second)
-		o.setReplicaCount(3)
-
-		clear(o.activations) // The histories do not supersede each other's kernels.
-		o.publishNodes(voters)
-		for _, m := range voters {
-			m.Start()
-		}
+		imageSide, voters := o.createTwoHistories()
 		for _, restarted := range slices.Concat(imageSide, voters) {
 			o.Sleep(30 * time.Second)
 			assert.Empty(t, listRunningKernels(o.Instances, soleInstance))
