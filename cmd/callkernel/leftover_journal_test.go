@@ -24,7 +24,7 @@ func TestNoDatabaseIsWrittenBesideLeftoverJournal(t *testing.T) {
 			{"restore", "-s", "payments", "--archive", archiveDirectory, "--to", directory},
 			{"restore", "-s", "payments", "--archive", archiveDirectory, "--merge", path},
 		} {
-			assert.Contains(t, d.runCLI(exitFailure, args...).stderr, path+suffix)
+			assert.Contains(t, d.runCLI(exitUsage, args...).stderr, path+suffix)
 			assert.NoFileExists(t, path)
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	downloadRetention = time.Hour
 	// generationTimeout bounds each wait of InstallRestore for the record of the service.
 	generationTimeout = 10 * time.Second
+	// restoreDialDuration is how long a request that lacks a node's report makes this node dial all others. The command repeats it meanwhile.
+	restoreDialDuration = time.Minute
 )
 
 // downloadTable has the node's downloads. Node.mutex guards it.
@@ -34,6 +36,13 @@ type downloadTable struct {
 	byInstance map[string]*download
 	// reader is shared, so that it bounds the memory of all downloads. It is nil before the first one.
 	reader *archive.Reader
+	// dialUntil is on the node's clock.
+	dialUntil time.Duration
+}
+
+// isRestoring reports whether a restore needs the reports of all nodes, of which a service without an instance count dials only neighbors.
+func (n *Node) isRestoring() bool {
+	return len(n.downloads.byInstance) > 0 || n.getTime() < n.downloads.dialUntil
 }
 
 // download exists from its start until its file is installed or removed. Node.mutex guards its fields, except for the counters.
@@ -107,6 +116,7 @@ func (n *Node) checkIsLost(instance string) (isLost bool, _ error) {
 	case n.statuses[instance].HasData || n.hasRestoredFile(instance) || slices.ContainsFunc(n.members.listResponding(), hasCopy):
 		return false, nil
 	case !n.members.hasReportsOfAllNodes():
+		n.downloads.dialUntil = n.getTime() + restoreDialDuration
 		return false, base.Errorf(base.CodeNotReady, "these nodes may have a replica of instance %s, and have not answered node %s: %s. "+
 			"Start them, on empty disks if need be, or remove them from the directory or DNS", instance, self,
 			formatNames(n.members.listUnresponsiveTargets()))

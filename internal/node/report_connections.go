@@ -66,7 +66,7 @@ func (t *memberTable) maintainConnections() {
 	targets := t.listTargets()
 	maps.DeleteFunc(t.foreignTargets, func(target string, _ bool) bool { return !slices.Contains(targets, target) })
 	hasDNS, dialsAll := n.getService().DNS != "", n.getService().Instances > 0 || n.isGateOpener() ||
-		n.isRecoveringWithoutLog() || len(n.init.calls) > 0 || n.init.successorCallCount > 0
+		n.isRecoveringWithoutLog() || len(n.init.calls) > 0 || n.init.successorCallCount > 0 || n.isRestoring()
 	isDialed := func(name string) bool { // Single copies have no neighbors, and get the deployment id from the first nodes.
 		return dialsAll || n.targets.neighbors[name] || isRequester[name] || n.awaitsFormatFrom(name) ||
 			n.record.Deployment == 0 && slices.Contains(targets[:min(len(targets), directory.DefaultReplicas)], name)
