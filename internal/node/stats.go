@@ -39,7 +39,7 @@ func (n *Node) GetStats() base.NodeStats {
 		replica := base.ReplicaStats{
 			Instance: status.Instance, Leader: status.Leader, Term: status.Term, Running: known.writer != nil, Copies: status.Copies,
 			DesiredCopies: status.DesiredCopies, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, Problem: n.explainReplica(&status),
-			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex,
+			HasData: status.HasData, LastTerm: status.LastTerm, LastIndex: status.LastIndex, HasUnreachableFork: status.HasUnreachableFork,
 			HasRestoredFile: n.hasRestoredFile(status.Instance) || n.hasLatestRewrittenFile(status.Instance),
 		}
 		replica.Archive = known.getArchiveStats()

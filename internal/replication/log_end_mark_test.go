@@ -33,7 +33,10 @@ func buildDirectoryAfterRotations(t *testing.T, rotationCount uint64) (directory
 }
 
 func TestSoleVoterRefusesLogWithoutItsCurrentFile(t *testing.T) {
-	for name, damage := range map[string]func(path string) error{"deleted": os.Remove, "empty": func(path string) error { return os.Truncate(path, 0) }} {
+	for name, damage := range map[string]func(path string) error{
+		"deleted": os.Remove,
+		"empty":   func(path string) error { return os.Truncate(path, 0) },
+	} {
 		t.Run(name, func(t *testing.T) {
 			for rotationCount := uint64(1); rotationCount <= 2; rotationCount++ {
 				directory, currentPath := buildDirectoryAfterRotations(t, rotationCount)

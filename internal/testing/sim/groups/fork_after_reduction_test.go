@@ -91,6 +91,10 @@ func TestLeaderInTermOfForkContinuesAfterForkHasStopped(t *testing.T) {
 			h.kill()
 		}
 		s.Sleep(2 * s.limits.DemotionTimeout)
+		assert.True(t, s.readStatus(b).HasUnreachableFork, "a partition would look the same")
+		a.disk.RestoreSnapshot(nil)
+		s.start(a)
+		s.Sleep(2 * s.limits.DemotionTimeout)
 		assert.False(t, s.readStatus(b).HasMetFork, s.getProblem(b))
 		s.isQuiet = false
 		assert.Positive(t, s.countCommits(5*time.Second))
