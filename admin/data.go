@@ -15,6 +15,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/database"
 	"github.com/gulmarfreight/callkernel/internal/engine"
+	"github.com/gulmarfreight/callkernel/internal/extension"
 	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
@@ -65,10 +66,11 @@ func (c controller) readFile(ctx context.Context, slots *semaphore.Weighted, rea
 		if err := c.viewStore(ctx, func(store.Reader) error { return nil }); err != nil {
 			return err
 		}
+		current := extension.UnwrapKernel(c.kernel).GetEngine()
 		err := read(ctx, c.kernel.Config().Path)
 		if database.IsChecksumMismatch(err) { // The View starts the repair of the replica, and err is the result.
 			damage := base.Errorf(base.CodeCorrupt, "an operator's request has failed: %w", err)
-			_ = c.kernel.View(database.WithDamage(ctx, damage), func(context.Context, *callkernel.Tx) error { return nil })
+			_ = reportDamage(database.WithDamage(ctx, damage), current)
 		}
 		return errors.Join(err, c.kernel.Err())
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/certs"
 	"github.com/gulmarfreight/callkernel/internal/directory"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/extension"
 	"github.com/gulmarfreight/callkernel/internal/inspector"
 )
@@ -35,8 +36,22 @@ type process struct {
 	maxPayloadBytes              int
 	dataLimits                   *dataLimits
 
-	// inspectors maps each *callkernel.Kernel that was listed to its *inspector.Inspector, until it stops.
+	// inspectors maps each inspectorKey that was listed to its *inspector.Inspector, until its kernel stops or has another engine.
 	inspectors sync.Map
+}
+
+type inspectorKey struct {
+	kernel *callkernel.Kernel
+	engine *engine.Engine
+}
+
+// reportDamage starts the repair of the replica that current, which may be nil, had when an operator's read found damage. A View of
+// the kernel would repeat the report on each engine with a repaired file.
+func reportDamage(ctx context.Context, current *engine.Engine) error {
+	if current == nil {
+		return nil
+	}
+	return current.View(ctx, func(context.Context, *engine.Tx) error { return nil })
 }
 
 func newNodeProcess(node *callkernel.Node) *process {
@@ -112,17 +127,16 @@ func (p *process) listServiceInstances() []string {
 }
 
 func (p *process) getInspector(k *callkernel.Kernel) *inspector.Inspector {
-	stored, isKnown := p.inspectors.LoadOrStore(k, inspector.New(inspector.Options{
+	key := inspectorKey{k, extension.UnwrapKernel(k).GetEngine()}
+	stored, isKnown := p.inspectors.LoadOrStore(key, inspector.New(inspector.Options{
 		Path: k.Config().Path, GetStats: k.GetStats, GetRunActivities: k.GetRunActivities, GetDirectory: p.buildSnapshot, IsUnconfirmed: k.IsUnconfirmed,
-		View: func(ctx context.Context) error {
-			return k.View(ctx, func(context.Context, *callkernel.Tx) error { return nil })
-		},
+		View: func(ctx context.Context) error { return reportDamage(ctx, key.engine) },
 	}))
 	reader := stored.(*inspector.Inspector)
 	if !isKnown {
 		go func() {
-			<-k.Done()
-			p.inspectors.Delete(k)
+			extension.UnwrapKernel(k).WaitUntilReplaced(key.engine)
+			p.inspectors.Delete(key)
 			reader.Close()
 		}()
 	}
