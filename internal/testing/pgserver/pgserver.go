@@ -94,7 +94,8 @@ func (s *Server) initializeDirectory(settings []string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "unix_socket_directories=''\nmax_connections=400\n%s\n", strings.Join(settings, "\n"))
+	host, _, _ := net.SplitHostPort(s.address)
+	_, err = fmt.Fprintf(file, "listen_addresses='%s'\nunix_socket_directories=''\nmax_connections=400\n%s\n", host, strings.Join(settings, "\n"))
 	return errors.Join(err, file.Close())
 }
 
@@ -110,8 +111,8 @@ func (s *Server) Start() error {
 			return err
 		}
 	}
-	host, port, _ := net.SplitHostPort(s.address)
-	command := s.newCommand("postgres", "-h", host, "-p", port)
+	_, port, _ := net.SplitHostPort(s.address)
+	command := s.newCommand("postgres", "-p", port)
 	command.Stdout, command.Stderr = log, log
 	if err := command.Start(); err != nil {
 		return err
