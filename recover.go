@@ -25,6 +25,7 @@ type RecoverOptions = base.RecoverOptions
 //	Reason           string          // why the instance took a new incarnation, or "" if it needed none
 //	Recovered        []RecoveryEntry // its open calls whose outcome came from the callee
 //	LostEffects      []RecoveryEntry // calls to it that are done, but whose effect it lacks
+//	UsesPostgreSQL   bool            // effects of callkernelpg.HandleTx remain there, also those of listed calls; never repeat them unchecked
 //	ExtraEffects     []RecoveryEntry // runs with a second effect, or an effect under a failed or cancelled call
 //	LostCalls        []RecoveryEntry // calls that the lost commits made, with their state at the callee
 //	AbandonedRuns    []RecoveryEntry // runs that were open; they are undone only if their call ends failed or cancelled

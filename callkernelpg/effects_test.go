@@ -42,3 +42,19 @@ func TestOnlyVoidedTicketProvesThatTerminatedRunHasNoEffect(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryReportSaysThatEffectsRemainInPostgreSQL(t *testing.T) {
+	f := newFixture(t)
+	f.cluster.Start()
+	f.payments.Stop()
+	snapshot := f.payments.TakeDiskSnapshot()
+	f.payments.Start()
+	require.NoError(t, f.waitForError(f.commitCall("after the backup")))
+	f.payments.Stop()
+	f.payments.RollBackDisk(snapshot)
+	report, err := callkernel.Recover(f.ctx, f.payments.Config, callkernel.RecoverOptions{Timeout: kerneltest.Timeout, Force: true})
+	require.NoError(t, err)
+	assert.Len(t, report.LostEffects, 1)
+	assert.True(t, report.UsesPostgreSQL)
+	assert.Equal(t, 1, f.countCharges())
+}

@@ -165,6 +165,11 @@ func printRecoveryReport(p *printer, report callkernel.RecoveryReport) {
 		}
 		p.printRow(period.Peer, formatPeriod(period), callCount, period.Reason)
 	}
+	if report.UsesPostgreSQL && len(report.LostEffects)+len(report.AbandonedRuns)+len(report.InDoubt) > 0 {
+		p.printLine("")
+		p.printLine("Effects of callkernelpg.HandleTx remain in PostgreSQL, also for the calls below. Do not enter such a lost effect again, " +
+			"and look for the effect there before you resolve such a call.")
+	}
 	isIncomplete := len(report.Unaccounted)+len(report.UnreachablePeers) > 0
 	for _, section := range []struct {
 		title            string

@@ -20,6 +20,9 @@ type RecoveryReport struct {
 	Recovered []RecoveryEntry `json:"recovered"`
 	// LostEffects lists the calls to the instance that are done, but whose effect it lacks.
 	LostEffects []RecoveryEntry `json:"lost_effects"`
+	// UsesPostgreSQL says that the database has been attached to callkernelpg. The effects of its HandleTx then remain in PostgreSQL,
+	// also for the calls in LostEffects, AbandonedRuns and InDoubt.
+	UsesPostgreSQL bool `json:"uses_postgresql,omitzero"`
 	// ExtraEffects lists the runs that have or may get an effect besides the outcome of their call, with their state.
 	ExtraEffects []RecoveryEntry `json:"extra_effects"`
 	// LostCalls lists the calls that the lost commits made, with their state at the callee.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
 // Recover opens the database even if it is fenced, catches it up from its peers, and closes it.
@@ -28,9 +29,10 @@ func (e *Engine) catchUp(ctx context.Context) (report base.RecoveryReport, err e
 		if err := e.waitForRecoveryPhase(ctx); err != nil {
 			return report, err
 		}
-		err = e.read(ctx, func() error {
+		err = e.read(ctx, func() (err error) {
 			report, isFinal = e.machine.BuildRecoveryReport()
-			return nil
+			report.UsesPostgreSQL, err = store.NewReader(e.db).HasPostgreSQLTickets()
+			return err
 		})
 	}
 	if err != nil {
