@@ -79,22 +79,22 @@ func refuseTermination(ctx context.Context, tx *engine.Tx, id base.CallID) error
 // sessionSettings are those on which the package's statements depend, and which a handler may change for its own.
 type sessionSettings struct{ role, searchPath string }
 
-const readSessionSettings = `current_setting('role'), current_setting('search_path')`
-
 // useTicket must be the first statement of tx. It waits for any other transaction with t, and then fails if that has committed.
 func (s *Store) useTicket(ctx context.Context, tx *sql.Tx, t ticket) (initial sessionSettings, _ error) {
 	isChanged, err := s.queryInTransaction(ctx, tx, []any{&initial.role, &initial.searchPath},
 		`INSERT INTO callkernel_slots AS stored (incarnation, slot, sequence, holder, outcome)
 		SELECT $1::bigint, $2::bigint, $3::bigint, $4::text, 'open' FROM `+formatSettings("$5")+` AS idle_timeout
 		ON CONFLICT (incarnation, slot) DO UPDATE SET sequence = excluded.sequence, holder = excluded.holder, outcome = 'open', response = NULL
-		WHERE stored.sequence < excluded.sequence RETURNING `+readSessionSettings, t.Incarnation, t.Slot, t.Sequence, t.Holder, s.formatIdleTimeout())
+		WHERE stored.sequence < excluded.sequence RETURNING current_setting('role'), current_setting('search_path')`,
+		t.Incarnation, t.Slot, t.Sequence, t.Holder, s.formatIdleTimeout())
 	return initial, requireChangedRow(isChanged, err)
 }
 
-// replaceSettings applies settings to the rest of tx, and returns the previous ones. PostgreSQL evaluates the columns from left to right.
+// replaceSettings applies settings to the rest of tx, and returns the previous ones.
 func (s *Store) replaceSettings(ctx context.Context, tx *sql.Tx, settings sessionSettings) (previous sessionSettings, _ error) {
 	_, err := s.queryInTransaction(ctx, tx, []any{&previous.role, &previous.searchPath, new(string), new(string)},
-		`SELECT `+readSessionSettings+`, set_config('role', $1, true), set_config('search_path', $2, true)`, settings.role, settings.searchPath)
+		`SELECT previous_role, previous_path, set_config('role', $1, true), set_config('search_path', $2, true)
+		FROM current_setting('role') AS previous_role, current_setting('search_path') AS previous_path`, settings.role, settings.searchPath)
 	return previous, err
 }
 
