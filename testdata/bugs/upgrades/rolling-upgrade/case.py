@@ -1,4 +1,4 @@
-"""Upgrades a fleet from b445def9 node by node, under load and faults. SEED selects the order of the services, and the faults.
+"""Upgrades a fleet from OLD_RELEASE, by default b445def9, node by node, under load and faults. SEED selects the order of the services, and the faults.
 
 front is a single copy from Open, booking has an instance count, and payments has replicated nodes from Open. booking is rolled back halfway.
 The other two are upgraded completely with KeepOldFormats, and rolled back then."""
@@ -7,12 +7,13 @@ import os, random, signal, time
 from harness import log_event, require_condition, wait_until
 from harness.processes import read_log
 from harness.services.scripted import (
-    define_cluster, init_services, list_nodes, nodes, run_case, run_cli, select_rows, set_up_case, start_nodes, start_outage, stop_nodes,
-    wait_until_healthy)
+    define_cluster, init_services, launch_nodes, list_nodes, nodes, run_case, run_cli, select_rows, set_up_case, start_nodes, start_outage,
+    stop_nodes, wait_until_healthy, wait_until_serving)
 from harness.services.scripted.load import Load
 
-set_up_case(old_revision="b445def9")
-OLD_RELEASE, KEEP_FLAG = "b445def9", "-keep-old-formats"
+OLD_RELEASE, KEEP_FLAG = os.environ.get("OLD_RELEASE", "b445def9"), "-keep-old-formats"
+OLD_FORMAT = {"b445def9": 7, "6209476b": 8}[OLD_RELEASE]
+set_up_case(old_revision=OLD_RELEASE)
 seed = int(os.environ.get("SEED", random.randrange(1 << 32)))
 choices, violations = random.Random(seed), {}
 
@@ -60,7 +61,7 @@ def upgrade_service(service):
     init_services(service)
     first_names = names[:2] if service == "booking" else names
     roll_nodes(first_names, "current", keeps_old_formats=first_names == names)
-    check_formats(service, 7)
+    check_formats(service, OLD_FORMAT)
     roll_nodes(first_names, OLD_RELEASE)
     roll_nodes(choices.sample(names, len(names)), "current")
     check_formats(service, 9)
@@ -71,7 +72,10 @@ def run_upgrade():
     define_cluster(services, OLD_RELEASE)
     for name in list_nodes("front") + list_nodes("payments"):
         nodes[name].flags.append("-open")
-    require_condition(start_nodes(list(nodes)) and wait_until_healthy(), "the cluster starts")
+    launch_nodes(list(nodes))
+    if OLD_FORMAT >= 8:  # Only `init` creates a service.
+        require_condition(run_cli("init", "--all", version=OLD_RELEASE).returncode == 0, "init succeeds")
+    require_condition(wait_until_serving(list(nodes)) and wait_until_healthy(), "the cluster starts")
     loads = [Load("booking", thread_count=4), Load("front", uses_submit=False, thread_count=2, token_prefix="f")]
     time.sleep(5)
     order = choices.sample(list(services), len(services))
