@@ -56,7 +56,7 @@ type cancelPlan struct {
 func (p *cancelPlan) cancelCalls(ctx context.Context, isForced bool) error {
 	open := slices.DeleteFunc(slices.Clone(p.calls), func(call *selectedCall) bool { return !call.isOpen })
 	if len(open) > 0 && !isForced {
-		if err := cmp.Or(p.checkMakersListed(open), p.checkUnlistedRuns(ctx)); err != nil {
+		if err := cmp.Or(p.checkMakersListed(open), p.checkUnlistedRuns(ctx, open)); err != nil {
 			return err
 		}
 	}
@@ -101,18 +101,21 @@ func (p *cancelPlan) checkMakersListed(open []*selectedCall) error {
 
 // checkUnlistedRuns refuses the command while a callee has an open run that may match the filter, and whose caller has not answered.
 // Its handler would not be held, and can wait for a selected call to which no record links it.
-func (p *cancelPlan) checkUnlistedRuns(ctx context.Context) error {
+func (p *cancelPlan) checkUnlistedRuns(ctx context.Context, open []*selectedCall) error {
+	calleeFailures := slices.Clone(p.listingFailures)
 	callees := slices.DeleteFunc(slices.Clone(p.known), func(callee adminapi.Target) bool { return hasFailure(p.listingFailures, callee.Name) })
 	for _, failure := range p.listingFailures {
 		filter := adminapi.Filter{Kinds: []adminapi.Kind{adminapi.KindRun}, States: adminapi.OpenStates, Method: p.methodFilter, Peer: failure.Instance}
-		for _, reply := range adminapi.Broadcast(callees, func(callee adminapi.Target) (id base.CallID, _ error) {
+		replies := adminapi.Broadcast(callees, func(callee adminapi.Target) (id base.CallID, _ error) {
 			err := visitRecords(ctx, callee, filter, func(run adminapi.Record) {
 				if !run.IsCompensation {
 					id = run.CallID
 				}
 			})
 			return id, err
-		}) {
+		})
+		calleeFailures = append(calleeFailures, adminapi.ListFailures(replies)...)
+		for _, reply := range replies {
 			if !reply.Result.IsZero() {
 				return newExitError(getExitCode(failure.Error), "nothing was cancelled, because call %s, which %s runs, may match on an instance "+
 					"that has not answered; %s: %v\nA --method that excludes that call avoids this. %s",
@@ -120,7 +123,35 @@ func (p *cancelPlan) checkUnlistedRuns(ctx context.Context) error {
 			}
 		}
 	}
+	return p.checkUnlistedCallees(calleeFailures, open)
+}
+
+// checkUnlistedCallees is checkUnlistedRuns for the callees that have not answered either. Only a handler of the service that has made a
+// call can wait for it.
+func (p *cancelPlan) checkUnlistedCallees(failures []adminapi.Failure, open []*selectedCall) error {
+	if len(failures) == 0 {
+		return nil
+	}
+	callsByService := map[string]base.CallID{}
+	for _, call := range open {
+		caller, _ := p.known.GetTarget(call.Instance)
+		callsByService[caller.Service] = call.CallID
+	}
+	for _, failure := range failures {
+		callee, _ := p.known.GetTarget(failure.Instance)
+		if id, hasCall := callsByService[callee.Service]; hasCall && mayMatchService(p.methodFilter, callee.Service) {
+			return newExitError(getExitCode(failure.Error), "nothing was cancelled, because a handler that matches the filter may wait for the "+
+				"selected call %s on an instance that has not answered; %s: %v\nA --method that excludes the methods of %s avoids this. %s",
+				id, failure.Instance, failure.Error, callee.Service, forcedCancelAdvice)
+		}
+	}
 	return nil
+}
+
+// mayMatchService reports whether methodFilter, a value of Filter.Method, can select a method of service.
+func mayMatchService(methodFilter, service string) bool {
+	prefix, isPrefix := strings.CutSuffix(methodFilter, "*")
+	return methodFilter == "" || strings.HasPrefix(prefix, service+".") || isPrefix && strings.HasPrefix(service+".", prefix)
 }
 
 // sendRequests cancels the unbound calls first, newest first. Those then end at their caller, without getting the credit or the ordering key
