@@ -30,10 +30,11 @@ func newPurgeCommand(c *cli) *cobra.Command {
 error messages, steps and signals. Ids, states and error codes stay, and a repeated idempotency key still finds its call.
 A purged call cannot be re-driven. --service and --instance narrow only the search for the first calls. The command can be repeated.
 
-It needs database format 8, reads all records once per level of children, and exits with 6 while a call or its hook is
-open. Unless they have the label too, it does not find a failed child whose done parent has expired, or a run that has
-outlived its call's Retention. Nor does it find a call whose Retention ended before format 8, or the payload of a
-signal with a key from that time. The name of an HTTP client stays.
+It needs database format 8, reads all records once per level of children, and exits with 6 while a call, its hook or its
+submitter is open. Unless they have the label too, it does not find a failed child whose done parent has expired, a run
+that has outlived its call's Retention, or a submitted call whose Retention ended under release 6209476b. Nor does it
+find a call whose Retention ended before format 8, or the payload of a signal with a key from that time. The name of
+an HTTP client stays.
 
 SecureDelete needs 3 minutes after a stopped node has caught up, and a backup in progress delays it. In a database
 with auto_vacuum, or of over 64 GiB, a page can keep a row that has moved.`,
@@ -95,7 +96,7 @@ func (f *purgeFlags) printSummary(p *printer, summary *servicewide.PurgeSummary)
 		p.printLine("Failed calls that lose their re-drive: %s", formatCallIDs(summary.RedrivableCalls))
 	}
 	if len(summary.OpenCalls) > 0 {
-		p.printLine("Not purged, because the call, its re-drive, its parent or a hook has not finished: %s", formatCallIDs(summary.OpenCalls))
+		p.printLine("Not purged, because the call, its re-drive, its parent, its submitter or a hook has not finished: %s", formatCallIDs(summary.OpenCalls))
 	}
 }
 

@@ -23,7 +23,7 @@ type PurgeRequest base.PurgeRequest
 
 // LogValue omits the values of the labels, which can be the data to erase.
 func (r PurgeRequest) LogValue() slog.Value {
-	return slog.GroupValue(slog.Any("label_names", slices.Sorted(maps.Keys(r.Labels))), slog.Int("call_count", len(r.CallIDs)+len(r.Calls)),
+	return slog.GroupValue(slog.Any("label_names", slices.Sorted(maps.Keys(r.Labels))), slog.Int("call_count", len(r.CallIDs)+len(r.SubmittedCallIDs)+len(r.Calls)),
 		slog.Bool("dry_run", r.DryRun))
 }
 

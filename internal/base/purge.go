@@ -21,6 +21,8 @@ type PurgeRequest struct {
 	Labels map[string]string `json:"labels,omitzero"`
 	// CallIDs selects those calls.
 	CallIDs []CallID `json:"call_ids,omitzero"`
+	// SubmittedCallIDs selects those of PurgeReport.SubmittedCalls whose submitter and its re-drives have finished.
+	SubmittedCallIDs []CallID `json:"submitted_call_ids,omitzero"`
 	// Calls are from a PurgeReport. Each selects its run, and the calls that belong to it.
 	Calls  []CallReference `json:"calls,omitzero"`
 	DryRun bool            `json:"dry_run,omitzero"`
@@ -30,7 +32,7 @@ type PurgeRequest struct {
 
 // Validate refuses a request that selects nothing.
 func (r *PurgeRequest) Validate() error {
-	if len(r.Labels)+len(r.CallIDs)+len(r.Calls) == 0 {
+	if len(r.Labels)+len(r.CallIDs)+len(r.SubmittedCallIDs)+len(r.Calls) == 0 {
 		return Errorf(CodeInvalidArgument, "a purge needs a label or a call")
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
@@ -39,6 +41,12 @@ func (r *PurgeRequest) Validate() error {
 		}
 	}
 	return nil
+}
+
+// SubmittedCall is a finished call that the long handler of the call Submitter has made. Each further attempt of that reads its result.
+type SubmittedCall struct {
+	CallID    CallID `json:"call_id"`
+	Submitter CallID `json:"submitter"`
 }
 
 // PurgeReport lists the selected records of one instance, also those that an earlier request has purged.
@@ -51,6 +59,8 @@ type PurgeReport struct {
 	RedrivableCalls []CallID `json:"redrivable_calls,omitzero"`
 	// OpenCalls are not purged, because the call, its re-drive, its parent or one of its hooks has not finished.
 	OpenCalls []CallID `json:"open_calls,omitzero"`
+	// SubmittedCalls are those of OpenCalls that wait only for their submitter, whose state another instance may have.
+	SubmittedCalls []SubmittedCall `json:"submitted_calls,omitzero"`
 	// BusyCalls have finished, but are not purged yet, usually because the callee awaits the acknowledgement of the result.
 	BusyCalls []CallID `json:"busy_calls,omitzero"`
 }
@@ -59,5 +69,6 @@ type PurgeReport struct {
 func (r *PurgeReport) Append(other *PurgeReport) {
 	r.Calls, r.Runs = append(r.Calls, other.Calls...), append(r.Runs, other.Runs...)
 	r.RedrivableCalls = append(r.RedrivableCalls, other.RedrivableCalls...)
+	r.SubmittedCalls = append(r.SubmittedCalls, other.SubmittedCalls...)
 	r.OpenCalls, r.BusyCalls = append(r.OpenCalls, other.OpenCalls...), append(r.BusyCalls, other.BusyCalls...)
 }

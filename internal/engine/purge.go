@@ -39,6 +39,7 @@ func (e *Engine) purgePage(ctx context.Context, request *base.PurgeRequest, afte
 		return after, err
 	}
 	report.OpenCalls = append(report.OpenCalls, selection.OpenCalls...)
+	report.SubmittedCalls = append(report.SubmittedCalls, selection.SubmittedCalls...)
 	for targets := range slices.Chunk(selection.Targets, purgeCommitRecordCount) {
 		isBusy, err := e.purgeRecords(ctx, targets, request.DryRun)
 		if err != nil {

@@ -28,33 +28,66 @@ type purge struct {
 	isSent   map[base.CallReference]bool
 	// nextCalls has the next level, by the service that needs it.
 	nextCalls map[string][]base.CallReference
+	// nextSubmittedIDs has the calls of the next level whose submitter has finished, by their instance.
+	nextSubmittedIDs map[string][]base.CallID
+	// awaitsSubmitter has the calls of each PurgeReport.SubmittedCalls, and hasFinished their submitters.
+	awaitsSubmitter, hasFinished map[base.CallID]bool
 }
 
 // Purge sends request to o.Instances, and then follows the purged calls through known, one level at a time. Each call is purged before its run,
 // so no re-drive starts in between. An instance that fails is left out from then on.
 func (o Operation) Purge(ctx context.Context, request adminapi.PurgeRequest, known adminapi.Fleet) PurgeSummary {
 	p := &purge{isListed: map[*[]base.CallID]map[base.CallID]bool{}, isSent: map[base.CallReference]bool{}}
+	p.awaitsSubmitter, p.hasFinished = map[base.CallID]bool{}, map[base.CallID]bool{}
 	p.Calls, p.Runs, p.RedrivableCalls, p.OpenCalls = []base.CallID{}, []base.CallID{}, []base.CallID{}, []base.CallID{}
 	p.UnknownServices, p.Failures = []string{}, []adminapi.Failure{}
 	for len(o.Instances) > 0 {
-		calls := p.nextCalls
-		p.nextCalls = map[string][]base.CallReference{}
+		calls, submittedIDs := p.nextCalls, p.nextSubmittedIDs
+		p.nextCalls, p.nextSubmittedIDs = map[string][]base.CallReference{}, map[string][]base.CallID{}
 		replies := runOnInstances(ctx, o, false, func(ctx context.Context, target adminapi.Target) (base.PurgeReport, error) {
 			own := request
-			own.Calls = calls[target.Service]
+			own.Calls, own.SubmittedCallIDs = calls[target.Service], submittedIDs[target.Name]
 			return o.purgeInstance(ctx, target, own)
 		})
 		for index := range replies {
 			p.addReport(o.Instances[index].Service, &replies[index].Result, known)
 		}
+		for index := range replies { // The reports have named the purged submitters.
+			p.addSubmittedCalls(ctx, o.Instances[index].Name, replies[index].Result.SubmittedCalls, known)
+		}
 		p.Failures = append(p.Failures, adminapi.ListFailures(replies)...)
 		request.Labels, request.CallIDs = nil, nil
 		o.Instances = slices.DeleteFunc(slices.Clone(known), func(target adminapi.Target) bool {
-			return p.nextCalls[target.Service] == nil ||
+			return p.nextCalls[target.Service] == nil && p.nextSubmittedIDs[target.Name] == nil ||
 				slices.ContainsFunc(p.Failures, func(failure adminapi.Failure) bool { return failure.Instance == target.Name })
 		})
 	}
+	p.OpenCalls = slices.DeleteFunc(p.OpenCalls, func(id base.CallID) bool { return p.awaitsSubmitter[id] && p.isListed[&p.Calls][id] })
 	return p.PurgeSummary
+}
+
+// addSubmittedCalls adds those of calls, which instance has reported, to the next level whose submitter has finished.
+func (p *purge) addSubmittedCalls(ctx context.Context, instance string, calls []base.SubmittedCall, known adminapi.Fleet) {
+	for _, call := range calls {
+		hasFinished, isKnown := p.hasFinished[call.Submitter]
+		if !isKnown {
+			hasFinished = p.isListed[&p.Calls][call.Submitter] || hasCallFinished(ctx, call.Submitter, known)
+			p.hasFinished[call.Submitter] = hasFinished
+		}
+		if p.awaitsSubmitter[call.CallID] = true; hasFinished {
+			p.nextSubmittedIDs[instance] = append(p.nextSubmittedIDs[instance], call.CallID)
+		}
+	}
+}
+
+// hasCallFinished reports whether the call id and its re-drives are known to have finished. Only a finished call expires.
+func hasCallFinished(ctx context.Context, id base.CallID, known adminapi.Fleet) bool {
+	for {
+		call, err := known.FindRecord(ctx, adminapi.Lookup{CallID: id})
+		if id = call.RedrivenAs; err != nil || id.IsZero() {
+			return base.GetCode(err) == base.CodeExpired || err == nil && call.State.IsFinal()
+		}
+	}
 }
 
 func (p *purge) addReport(service string, report *base.PurgeReport, known adminapi.Fleet) {
@@ -95,6 +128,8 @@ func (o Operation) purgeInstance(ctx context.Context, target adminapi.Target, re
 		idCount, callCount := min(len(request.CallIDs), adminapi.MaxPurgeCalls), min(len(request.Calls), adminapi.MaxPurgeCalls)
 		part.CallIDs, request.CallIDs = request.CallIDs[:idCount], request.CallIDs[idCount:]
 		part.Calls, request.Calls = request.Calls[:callCount], request.Calls[callCount:]
+		submittedCount := min(len(request.SubmittedCallIDs), adminapi.MaxPurgeCalls-callCount)
+		part.SubmittedCallIDs, request.SubmittedCallIDs = request.SubmittedCallIDs[:submittedCount], request.SubmittedCallIDs[submittedCount:]
 		for part.Cursor = nil; part.Cursor == nil || *part.Cursor != 0; {
 			result, err := o.purgePage(ctx, target, part)
 			if err != nil {
@@ -103,7 +138,7 @@ func (o Operation) purgeInstance(ctx context.Context, target adminapi.Target, re
 			report.Append(&result.PurgeReport)
 			part.Cursor = &result.Cursor
 		}
-		if len(request.CallIDs)+len(request.Calls) == 0 {
+		if len(request.CallIDs)+len(request.SubmittedCallIDs)+len(request.Calls) == 0 {
 			return report, nil
 		}
 	}

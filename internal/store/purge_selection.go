@@ -32,11 +32,15 @@ type signalKey struct {
 type PurgeSelection struct {
 	Targets   []PurgeTarget
 	OpenCalls []base.CallID
+	// SubmittedCalls is that of base.PurgeReport.
+	SubmittedCalls []base.SubmittedCall
 
 	request     *base.PurgeRequest
 	incarnation base.Incarnation
 	labelHashes map[string]uint64
 	selectedIDs map[base.CallID]bool
+	// hasFinishedSubmitter has request.SubmittedCallIDs.
+	hasFinishedSubmitter map[base.CallID]bool
 	// purgedCalls are the calls of request.Calls, and closedRuns their runs at this instance.
 	purgedCalls map[base.CallID]bool
 	closedRuns  map[base.RecordID]bool
@@ -47,13 +51,16 @@ func (r Reader) BeginPurgeSelection(request *base.PurgeRequest, isFirst bool) (*
 	meta, _, err := r.ReadMeta()
 	s := &PurgeSelection{
 		request: request, incarnation: meta.Incarnation, labelHashes: map[string]uint64{}, selectedIDs: map[base.CallID]bool{},
-		purgedCalls: map[base.CallID]bool{}, closedRuns: map[base.RecordID]bool{},
+		purgedCalls: map[base.CallID]bool{}, closedRuns: map[base.RecordID]bool{}, hasFinishedSubmitter: map[base.CallID]bool{},
 	}
 	for name, value := range request.Labels {
 		s.labelHashes[name] = record.HashLabel(name, value)
 	}
 	for _, id := range request.CallIDs {
 		s.selectedIDs[id] = true
+	}
+	for _, id := range request.SubmittedCallIDs {
+		s.selectedIDs[id], s.hasFinishedSubmitter[id] = true, true
 	}
 	for index := 0; index < len(request.Calls) && err == nil; index++ {
 		reference := request.Calls[index]
@@ -143,7 +150,8 @@ func (s *PurgeSelection) matchesCall(call *record.CallRecord) bool {
 	return len(s.request.Labels) > 0
 }
 
-// addCall counts a call with an open re-drive as open, since that may yet need the steps of its run.
+// addCall counts a call with an open re-drive as open, since that may yet need the steps of its run. So it does a call
+// whose submitter is not known to have finished, since each attempt of that reads the result.
 func (s *PurgeSelection) addCall(r Reader, call *record.CallRecord) (err error) {
 	latest, isStored := *call, true
 	for latest.IsClosed() && !latest.RedrivenAs.IsZero() && isStored && err == nil {
@@ -152,6 +160,12 @@ func (s *PurgeSelection) addCall(r Reader, call *record.CallRecord) (err error) 
 	if err != nil || isStored && !latest.IsClosed() {
 		s.OpenCalls = append(s.OpenCalls, call.ID)
 		return err
+	}
+	submitter := call.GetOptions().Submitter
+	if !submitter.IsZero() && !call.IsPurged && !s.purgedCalls[submitter] && !s.hasFinishedSubmitter[call.ID] {
+		s.OpenCalls = append(s.OpenCalls, call.ID)
+		s.SubmittedCalls = append(s.SubmittedCalls, base.SubmittedCall{CallID: call.ID, Submitter: submitter})
+		return nil
 	}
 	channel, _, err := readBody(r, codeChannel, `SELECT body FROM callkernel_channels WHERE id = ?`, int64(call.Channel))
 	s.Targets = append(s.Targets, PurgeTarget{

@@ -33,6 +33,8 @@ func (s *Store) summarizeKeyedCalls(args []any) {
 		var call record.CallRecord
 		switch closedAt := stored.closedAt - keyedOffset; {
 		case !s.check(decodeBody(stored.body, &call, codeCall)) || !canSummarize(&call):
+		case s.state.formatVersion < record.Format9 && (!call.Options.Submitter.IsZero() || !call.Options.Compensates.IsZero()):
+			// A purge finds the call by that id, so it stays whole.
 		case closedAt > s.state.horizon.lastCommit:
 			s.exec(insertExpiry, int64(closedAt), int64(stored.id))
 		default:
@@ -60,8 +62,8 @@ func (r Reader) readSummary(id base.RecordID) (call record.CallRecord, found boo
 	return call, found, err
 }
 
-// codeSummary covers the status, the outcomes of cancels, the instance, and what a recovery compares with a run. The counter of the id
-// is the key of the row.
+// codeSummary covers the status, the outcomes of cancels, the instance, what a recovery compares with a run, and the calls from which a
+// purge leads to it. The counter of the id is the key of the row.
 func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 	options, duration := call.GetOptions(), call.FinishedAt-call.CreatedAt
 	client := options.Labels[record.ClientLabel]
@@ -82,8 +84,16 @@ func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 	hasRareFields := call.Progress != "" || options.Instance != "" || call.Error != nil || call.CancelCount != 0 || call.IsCancelRequested()
 	hasRecoveredBinding := call.RecoveredBinding != record.Binding{}
 	hasFieldHashes, hasLabelHashes := len(options.FieldHashes) > 0, len(options.LabelHashes) > 0
-	if c.Flags(&hasClient, &hasRareFields, &hasRecoveredBinding, &hasFieldHashes, &hasLabelHashes, &call.IsPurged); hasClient {
+	hasSubmitter, isCompensation := !options.Submitter.IsZero(), !options.Compensates.IsZero() // Both need record.Format9.
+	c.Flags(&hasClient, &hasRareFields, &hasRecoveredBinding, &hasFieldHashes, &hasLabelHashes, &call.IsPurged, &hasSubmitter, &isCompensation)
+	if hasClient {
 		binenc.String(c, &client)
+	}
+	if hasSubmitter {
+		c.CallID(&options.Submitter)
+	}
+	if isCompensation {
+		c.CallID(&options.Compensates)
 	}
 	if hasLabelHashes {
 		binenc.Slice(c, &options.LabelHashes, binenc.Fixed64)
@@ -108,7 +118,7 @@ func codeSummary(c *binenc.Coder, call *record.CallRecord) {
 		call.IsSummary, call.Phase, call.FinishedAt = true, record.PhaseFinished, call.CreatedAt+duration
 		call.Options = &record.CallOptions{
 			HasIdempotencyKey: true, Fingerprint: options.Fingerprint, FieldHashes: options.FieldHashes, Instance: options.Instance,
-			LabelHashes: options.LabelHashes,
+			LabelHashes: options.LabelHashes, Submitter: options.Submitter, Compensates: options.Compensates,
 		}
 		if hasClient {
 			call.Options.Labels = map[string]string{record.ClientLabel: client}
