@@ -59,8 +59,9 @@ func (m *Method[Req, Resp]) Handle(
 // OnResult registers, at the caller, a transaction function that commits exactly once for each
 // call of the method, together with its final state. If it returns an error, the state is final
 // all the same, and the hook is reported and retried until it commits. It also commits just after
-// the state while the kernel searches for the cause of repeated crashes. Register it unconditionally:
-// a node that runs the same executable without the hook can finish a call without it.
+// the state while the kernel searches for the cause of repeated crashes, or if a call that was never
+// delivered ends after a failover and its hook reads a call that is still unconfirmed. Register it
+// unconditionally: a node that runs the same executable without the hook can finish a call without it.
 func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, tx *Tx, result Result[Req, Resp]) error) {
 	k.responseCheckers.Store(m.String(), m)
 	m.register(k, nil, hook == nil, engine.ResultHook(m.adaptHook(hook)))

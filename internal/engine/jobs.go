@@ -17,8 +17,12 @@ type jobKey struct {
 	kind   protocol.FunctionKind
 }
 
-// runJob runs a short handler or a hook of a call in the current transaction.
-func (e *Engine) runJob(b *batch, job protocol.Job) {
+// maxResultHookRuns bounds the runs of a result hook in one transaction. A discarded function stops further deferrals, so only one that
+// was in progress can discard the second run.
+const maxResultHookRuns = 3
+
+// runJob runs a short handler or a hook of a call in the current transaction. isWithFinalState says that this finishes the hook's call.
+func (e *Engine) runJob(b *batch, job protocol.Job, isWithFinalState bool) {
 	if job.Permit != nil {
 		defer func() { job.Permit.End(e.scheduler.Now().Monotonic) }()
 		if !job.Permit.StartHandler(e.scheduler.Now().Monotonic) {
@@ -35,9 +39,15 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 	e.running.job = key
 	e.jobCount.Add(1)
 	response, err := e.executeJob(job)
+	for runCount := 1; isWithFinalState && runCount < maxResultHookRuns && e.confirmDeferredOutcomes(err); runCount++ {
+		response, err = e.executeJob(job)
+	}
 	e.running.job = jobKey{}
 	switch storeErr := e.store.Err(); {
 	case storeErr == nil && isUnconfirmedRead(err):
+		if unconfirmed, _ := errors.AsType[*protocol.UnconfirmedCallError](err); isWithFinalState && e.machine.HoldResult(job, unconfirmed.ID) {
+			b.hasHeldResult = true
+		}
 		e.machine.PostponeUnconfirmedJob(job)
 	case storeErr == nil:
 		e.machine.FinishJob(job, response, err)
@@ -47,6 +57,15 @@ func (e *Engine) runJob(b *batch, job protocol.Job) {
 	case database.IsAbortedByFunction(storeErr):
 		e.abortedJobs[key], b.abortedByFunction = cmp.Or(err, storeErr), true
 	}
+}
+
+// confirmDeferredOutcomes applies the deferred outcomes if one may have discarded a function with err, and reports whether it has.
+func (e *Engine) confirmDeferredOutcomes(err error) bool {
+	if !isUnconfirmedRead(err) || e.store.Err() != nil || !e.machine.HasUnappliedOutcomes() {
+		return false
+	}
+	e.machine.ApplyDeferredOutcomes()
+	return true
 }
 
 func (e *Engine) executeJob(job protocol.Job) (response []byte, err error) {

@@ -45,6 +45,7 @@ type earlyResults struct {
 	timer timer
 	// hasWaitingRead says that a read has waited for an inherited mark. Sessions then do not wait for Start, which can follow that read.
 	hasWaitingRead bool
+	held           heldResults
 }
 
 // inheritedMark repeats the Probe whose answer clears a mark of an earlier machine.
@@ -98,6 +99,9 @@ func (s *session) getCallerEpoch() base.Epoch {
 // reconcilePermit derives the permit of c from its committed record. s may be nil. It reports whether c has a deferred outcome.
 func (m *Machine) reconcilePermit(c *call, s *session) (hasOutcome bool) {
 	table := &m.early.table
+	if !c.AllowsEarlyResult && len(m.early.held.isHeld) > 0 {
+		m.releaseResults(c)
+	}
 	if !c.AllowsEarlyResult || table.isInherited(c.ID) {
 		table.removePermit(c.ID)
 		return false

@@ -61,6 +61,9 @@ func (m *Machine) resolveSameInstance(draft *Draft, service string, id base.Call
 	case len(instances) == 1:
 		return wire.NoShard, instances[0], nil
 	}
+	if err := m.CheckConfirmed(draft, &earlier); err != nil { // A Wait may have returned its outcome.
+		return 0, "", err
+	}
 	return 0, "", base.Errorf(base.CodeInvalidArgument, "WithSameInstanceAs: call %s has not started, so its instance is not known", id)
 }
 

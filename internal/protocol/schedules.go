@@ -127,6 +127,12 @@ func (m *Machine) isCallOpen(id base.CallID) bool {
 	return err == nil && !stored.State.IsFinal()
 }
 
+// isCallUnconfirmed reports whether the record of the call id is open although a Wait may have returned its outcome.
+func (m *Machine) isCallUnconfirmed(id base.CallID) bool {
+	c := m.calls[id.Counter] // A call with a mark is resident.
+	return c != nil && c.ID == id && m.early.table.IsUnconfirmed(&c.CallRecord)
+}
+
 // isUnorderedCallOpen reports whether id is open and has no ordering key, like the tick of an earlier policy.
 func (m *Machine) isUnorderedCallOpen(id base.CallID) bool {
 	stored, err := m.ReadCall(&Draft{}, id)
@@ -172,6 +178,8 @@ func (m *Machine) advanceSchedule(s *Schedule) time.Duration {
 		case tick == 0:
 			return time.Duration(max(cmp.Or(s.Ticks.GetNext(*cursor), record.Never)-now, 0))
 		case !mustFire: // The warning below covers it.
+		case s.Overlap == schedule.SkipOverlap && m.isCallUnconfirmed(current.LastCall):
+			return tickRetryDelay
 		case s.Overlap == schedule.SkipOverlap && m.isCallOpen(current.LastCall):
 			m.events[eventTickOverlapped]++
 			m.Warn("a schedule skips a tick because its previous call is open", "schedule", s.Name, "tick", tick.Time(), "call", current.LastCall)
