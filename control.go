@@ -22,7 +22,8 @@ type PauseRequest = base.PauseRequest
 //	Reason          string
 //	Operator        string
 //	PausedAt        time.Time
-//	RunningAttempts int       // attempts that started earlier, and have neither returned nor reached a durable wait
+//	RunningAttempts int       // attempts that started earlier, and have neither returned nor reached a durable wait;
+//	                          // an earlier leader that may still run any attempt counts as one
 type Pause = base.Pause
 
 // Pause keeps this instance from starting the handler of a method, or of every method, until [Kernel.Resume]. The pause is stored, so it

@@ -73,7 +73,8 @@ func WithRetryPolicy(retry RetryPolicy) HandlerOption {
 }
 
 // WithAttemptTimeout ends an attempt with [ErrAttemptTimeout], which is retried, when it has run
-// for timeout. The time starts again after [Run.Sleep], [Run.Select] and a wait for a child. Default: none.
+// for timeout. The time starts again after [Run.Sleep], [Run.Select], a wait for a child and each replayed step.
+// Default: none.
 func WithAttemptTimeout(timeout time.Duration) HandlerOption {
 	return func(policy *protocol.Policy) { policy.AttemptTimeout = timeout }
 }

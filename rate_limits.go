@@ -12,8 +12,9 @@ import (
 // spread evenly, at about 95% of the limit, which a single instance can use alone. A fault can lower the rate, but does not raise it.
 //
 // A permit is taken by each start of the handler or of [Method.OnAbort], retries included, and whenever the handler continues after
-// [Run.Sleep], [Run.Select] or [Child.Wait]. The function of a [Do] that follows at once uses that permit, and any other takes its
-// own. So an outside system sees the limit if each request has its own Do, or if a handler without steps makes one request.
+// [Run.Sleep], [Run.Select] or [Child.Wait], or after a wait for another call that has outlasted its permit. The function of a [Do] that
+// follows at once uses that permit, and any other takes its own.
+// So an outside system sees the limit if each request has its own Do, or if a handler without steps makes one request.
 // An attempt that waits for a permit is treated like one that sleeps.
 //
 // count is from 1 to 1,000,000,000, and period from 100 ms to 31 days. Default: none.

@@ -151,6 +151,38 @@ func TestRedriveIsRefusedAfterItsFailedCompensationHasExpired(t *testing.T) {
 	}
 }
 
+func TestRedriveRepeatsCompensatedChildThatHasExpired(t *testing.T) {
+	var holdIDs []callkernel.CallID
+	decline := declineOnce()
+	runSingleInstance(t, shortenRetentions, func(sim *callkerneltest.Simulation, k *callkernel.Kernel) {
+		charge.Handle(k, func(ctx context.Context, run *callkernel.Run, _ int) (intCommit, error) {
+			if len(holdIDs) > 0 {
+				if err := sim.SleepContext(ctx, 2*shortFailureRetention); err != nil {
+					return nil, err
+				}
+			}
+			hold, err := reserve.CallChild(ctx, run, "hold", 1)
+			if err != nil {
+				return nil, err
+			}
+			holdIDs = append(holdIDs, hold.ID())
+			if _, err = hold.Wait(ctx); err == nil {
+				_, err = release.RunChild(ctx, run, "confirm", 1, callkernel.WithSameInstanceAs(hold.ID()))
+			}
+			return nil, callkernel.Permanent(err)
+		})
+		reserve.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, nil })
+		reserve.OnCompensate(k, func(context.Context, *callkernel.Tx, intResult) error { return nil })
+		release.HandleTx(k, func(context.Context, *callkernel.Tx, int) (int, error) { return 0, decline() })
+	}, func(c *virtualClient) {
+		id := c.callCharge()
+		require.ErrorIs(c.t, c.waitForCharge(id), errDeclined)
+		require.NoError(c.t, c.waitForCharge(c.redriveCall(id)))
+		require.Len(c.t, holdIDs, 2)
+		c.requireExpired(holdIDs[0])
+	})
+}
+
 // failTwiceThenSleep registers a handler of charge whose third run stays open.
 func failTwiceThenSleep() func(*callkerneltest.Simulation, *callkernel.Kernel) {
 	runCount := 0

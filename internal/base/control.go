@@ -31,6 +31,7 @@ type Pause struct {
 	Operator string    `json:"operator,omitzero"`
 	PausedAt time.Time `json:"paused_at"`
 	// RunningAttempts counts the attempts that started earlier, and have neither returned nor reached a durable wait.
+	// An earlier leader of the instance counts as one while it may still run an attempt of any method.
 	RunningAttempts int `json:"running_attempts"`
 }
 

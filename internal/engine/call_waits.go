@@ -52,9 +52,14 @@ func WaitInAttempt(
 	e.post(attemptNotice{func() { e.machine.BeginWait(wait) }})
 	err := waitForCall()
 	e.post(attemptNotice{func() { e.machine.EndWait(wait) }})
+	if hasAttemptContext {
+		_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
+	}
+	if permitErr := run.renewPermit(); permitErr != nil {
+		return permitErr
+	}
 	if !hasAttemptContext {
 		return run.replaceRefusal(id, err)
 	}
-	_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
 	return run.noteChildEnd(id, run.suspendOnMismatch(err))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/protocol/ratelimit"
 )
 
@@ -43,6 +44,15 @@ func (r *Run) awaitPermit(ctx context.Context, start func(*ratelimit.Permit, tim
 		}
 	}
 	return nil
+}
+
+// renewPermit follows a wait for a call, which does not park the attempt. Within a step, the function keeps the permit of that.
+func (r *Run) renewPermit() error {
+	if !r.attempt.HasRateLimit() || r.root.kind != protocol.LongHandler || !attemptMark.isOnStack() || !r.inStep.CompareAndSwap(false, true) {
+		return nil
+	}
+	defer r.inStep.Store(false)
+	return r.awaitPermit(r.ctx, (*ratelimit.Permit).ContinueHandler)
 }
 
 // endPermit records that the attempt has stopped using its permit. Any task may call it.

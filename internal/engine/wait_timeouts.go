@@ -2,6 +2,8 @@ package engine
 
 import (
 	"context"
+
+	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
 // recheckWait returns waitErr, the error of a wait with ctx, unless ctx has ended and the wait is over all the same.
@@ -19,4 +21,18 @@ func (r *Run) recheckWait(ctx context.Context, waitErr error, poll func() (isOve
 		return err
 	}
 	return waitErr
+}
+
+// unstartedStep describes the current operation of an attempt, until a function of the application starts in it.
+type unstartedStep struct {
+	hasStarted, hasWaitedForPermit bool
+	// followsDo says that the attempt has run the function of an earlier Do.
+	followsDo bool
+}
+
+// wasDelayedByKernel reports whether the kernel has let the context of the step end before its start. A new attempt then gets a new
+// context, and no failure counts. The first Do of an attempt could miss its permit in each of them, so its failures stay visible.
+// It runs on the writer.
+func (s unstartedStep) wasDelayedByKernel(attempt *protocol.Attempt) bool {
+	return !s.hasStarted && (attempt.WasPaused() || s.hasWaitedForPermit && s.followsDo)
 }

@@ -142,7 +142,7 @@ func (k *Kernel) convertStopError(stopped *engine.Engine, err error) error {
 // IsStoppedBy is engine.Engine.IsStoppedBy, except that it waits for the stop that follows damage to a replica. A read can
 // return that damage before the writer has stopped. The wait is bounded, since a function can also return CodeCorrupt itself.
 func (k *Kernel) IsStoppedBy(ctx context.Context, current *engine.Engine, err error) bool {
-	if base.GetCode(err) != base.CodeCorrupt || current.IsStoppedBy(err) {
+	if base.GetCode(err) != base.CodeCorrupt || base.IsApplicationError(err) || current.IsStoppedBy(err) {
 		return current.IsStoppedBy(err)
 	}
 	stopCtx, cancel := base.WithTimeout(ctx, k.Node.scheduler, damageStopTimeout)

@@ -44,5 +44,19 @@ func (n *Node) findOtherAttempts(running *instance) string {
 			return name
 		}
 	}
+	return n.findUnknownReplica(running.name)
+}
+
+// findUnknownReplica returns a node of the instance's group from which this process has had no report, or "". It can have been the
+// leader before this process started, so it counts for as long as one whose last report arrived then.
+func (n *Node) findUnknownReplica(instanceName string) string {
+	if n.getTime()-n.startTime >= protocol.MaxAbortDelay {
+		return ""
+	}
+	for _, replica := range n.statuses[instanceName].Members {
+		if replica.Node != n.options.Self.Name && n.members.byName[replica.Node] == nil {
+			return replica.Node
+		}
+	}
 	return ""
 }

@@ -73,6 +73,10 @@ type Attempt struct {
 	// timeoutAt is when the attempt timeout passes.
 	timeoutAt   time.Duration
 	markerTimer timer
+	// timeoutRestartedAt is the argument of the latest RestartTimeout.
+	timeoutRestartedAt atomic.Int64
+	// wasPaused says that a pause has kept the attempt parked.
+	wasPaused bool
 }
 
 func (m *Machine) beginAttempt(r *run, kind FunctionKind) {
@@ -265,15 +269,25 @@ func (m *Machine) armMarkerTimer(a *Attempt) {
 	}
 }
 
+// RestartTimeout makes the attempt timeout count from the monotonic time now. Any task may call it.
+func (a *Attempt) RestartTimeout(now time.Duration) { a.timeoutRestartedAt.Store(int64(now)) }
+
+// WasPaused reports whether a pause of its method has kept a parked.
+func (a *Attempt) WasPaused() bool { return a.wasPaused }
+
 // timeoutRecheckInterval is the resolution of an attempt timeout while operations of the method's attempts are queued.
 const timeoutRecheckInterval = 50 * time.Millisecond
 
 func (a *Attempt) handleTimer(m *Machine, fired *timer) {
-	switch r := a.run; {
+	restartedAt := time.Duration(a.timeoutRestartedAt.Load())
+	switch r, timeout := a.run, a.run.task.method.policy.AttemptTimeout; {
 	case r.current != a: // The attempt is already fenced.
 	case fired == &a.markerTimer:
 		m.expireMarker(r)
 	case r.parked:
+	case restartedAt > a.timeoutAt-timeout:
+		a.timeoutAt = restartedAt + timeout
+		m.armTimer(&a.timeoutTimer, max(a.timeoutAt-m.now.Monotonic, 0), a)
 	case m.now.Monotonic-m.host.GetAttemptDelay(r.Method) < a.timeoutAt: // Its outcome may be in the writer's queue.
 		m.armTimer(&a.timeoutTimer, timeoutRecheckInterval, a)
 	default:

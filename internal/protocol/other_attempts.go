@@ -18,8 +18,10 @@ const (
 )
 
 type otherAttempts struct {
-	// findNode is Options.FindOtherAttempts until the wait has ended, and then nil.
+	// findNode is Options.FindOtherAttempts.
 	findNode func() string
+	// hasWaitEnded says that no abort hook waits any more.
+	hasWaitEnded bool
 	// lastID is the last record id from before the takeover at startTime.
 	lastID    base.RecordID
 	startTime time.Duration
@@ -28,15 +30,20 @@ type otherAttempts struct {
 // awaitsOtherAttempts reports whether the abort hook of r has to wait.
 func (m *Machine) awaitsOtherAttempts(r *run) bool {
 	other := &m.otherAttempts
-	if other.findNode == nil || r.ID > other.lastID {
+	if other.findNode == nil || other.hasWaitEnded || r.ID > other.lastID {
 		return false
 	}
 	node, elapsed := other.findNode(), m.now.Monotonic-other.startTime
 	switch {
 	case node == "" || elapsed >= MaxAbortDelay:
-		other.findNode = nil
+		other.hasWaitEnded = true
 	case elapsed >= abortWarningDelay:
 		m.Warn("OnAbort waits, because a previous leader may still run an attempt", "node", node, "call", r.CallID, "timeout", MaxAbortDelay)
 	}
-	return other.findNode != nil
+	return !other.hasWaitEnded
+}
+
+// mayHaveOtherAttempts reports whether an earlier leader may still run an attempt, of any method.
+func (m *Machine) mayHaveOtherAttempts() bool {
+	return m.otherAttempts.findNode != nil && m.otherAttempts.findNode() != ""
 }

@@ -114,6 +114,9 @@ func (m *Machine) Resume(method string) (wasPaused bool, _ error) {
 	m.deleteHolds(matchPause(methodName))
 	pause := &record.Pause{Method: base.MethodName{Service: m.self.Service, Name: methodName}}
 	for _, r := range m.listPausedRuns(pause) {
+		if r.parked {
+			r.current.wasPaused = true
+		}
 		m.rescheduleRun(r)
 	}
 	return true, nil // An admission with waiting callers polls, and so grants their turns.
@@ -145,6 +148,9 @@ func (m *Machine) describePause(pause *record.Pause) base.Pause {
 		if a != a.run.current && a.kind == LongHandler && pause.Covers(a.run.Method) {
 			description.RunningAttempts++
 		}
+	}
+	if m.mayHaveOtherAttempts() { // Their number and their methods are not reported.
+		description.RunningAttempts++
 	}
 	return description
 }

@@ -250,7 +250,7 @@ func (a *Attempt) TakePermit() *ratelimit.Permit { return a.newPermit.Swap(nil) 
 
 // AwaitPermit parks a until it has a further permit. a must have passed CheckAttempt.
 func (m *Machine) AwaitPermit(a *Attempt) {
-	a.WaitContext = DeadlineContext // A new attempt could outlast its permit before the same step again.
+	a.WaitContext = DeadlineContext     // A new attempt could outlast its permit before the same step again.
 	if a.run.Execution.HasCrashMarker { // The attempt runs no function while it waits, but has made no progress either.
 		m.editExecution(&a.run.task).HasCrashMarker = false
 	}
@@ -258,7 +258,7 @@ func (m *Machine) AwaitPermit(a *Attempt) {
 	m.scheduleTask(&a.run.task)
 }
 
-// RestartAttempt replaces a, whose permit has expired before its function could start. That counts as no failure.
+// RestartAttempt replaces a, whose permit or context has expired before a function could start. That counts as no failure.
 func (m *Machine) RestartAttempt(a *Attempt) { m.interruptAttempt(a.run) }
 
 func (m *Machine) getRateLimitStats() (list []base.RateLimitStats) {

@@ -36,9 +36,9 @@ func (m *Machine) recordAbortHook(r *run) {
 }
 
 // mayHaveAbortHook reports whether r has to wait for an abort hook. Without a handler, as after the rollback of a deploy, the hook of
-// a run from an earlier format may be missing only for now.
+// a run from an earlier format may be missing only for now. RecordsStarts proves that the latest attempt has stored RequiresAbortHook.
 func (r *run) mayHaveAbortHook() bool {
-	return r.RequiresAbortHook || r.task.method.has(AbortHook) || !r.task.method.hasHandler()
+	return r.RequiresAbortHook || r.task.method.has(AbortHook) || !r.task.method.hasHandler() && !r.RecordsStarts
 }
 
 // decideResultHook sets ResultPending of the finished call c, which must be under edit. Before Start, the hook may yet be registered.

@@ -29,18 +29,24 @@ type Permit struct {
 }
 
 // StartHandler reports whether a handler may start or continue at now.
-func (p *Permit) StartHandler(now time.Duration) bool { return p.start(now, permitInHandler) }
+func (p *Permit) StartHandler(now time.Duration) bool { return p.start(now, permitIssued, permitInHandler) }
+
+// ContinueHandler is StartHandler for a handler that may still use the permit.
+func (p *Permit) ContinueHandler(now time.Duration) bool {
+	return p.start(now, permitInHandler, permitInHandler)
+}
 
 // StartStep reports whether the function of a step may start at now.
-func (p *Permit) StartStep(now time.Duration) bool { return p.start(now, permitInStep) }
+func (p *Permit) StartStep(now time.Duration) bool { return p.start(now, permitInHandler, permitInStep) }
 
-func (p *Permit) start(now time.Duration, state permitState) bool {
+// start gives the permit state, if it is valid and has not passed latestState.
+func (p *Permit) start(now time.Duration, latestState, state permitState) bool {
 	if p == nil {
 		return false
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.state >= state || now >= p.grant.expiresAt {
+	if p.state > latestState || now >= p.grant.expiresAt {
 		return false
 	}
 	p.state, p.startedAt = state, now
