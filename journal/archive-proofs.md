@@ -39,7 +39,10 @@ not recorded. After a lasting backward step, the repeated times are refused, and
 | Always wait 4 s for a further mark | The first commits after a restore would reach the limit of 5 s on the lag |
 | Compare the age of the last mark with the node's wall clock | A drill whose clock is 5 s ahead passes |
 
-A lower generation is refused only for a lineage that the archive already has, since a new lineage is an operator's decision. Every new history also waits until its predecessor has had no mark for 4 s, on the node's
+A lower generation is refused only for a lineage that the archive has had, since a new lineage is an operator's decision. At first only the bases showed that, and in 5 of 200 seeds
+the retention had deleted them before the old machines returned. So a new history leaves an empty object that names the lineage before it.
+
+Every new history also waits until its predecessor has had no mark for 4 s, on the node's
 monotonic clock or by two times of the store. A writer that was seen to be live extends that wait by as long, up to 10 minutes, so that a forgotten drill does not win during a restart of production.
 
 **Limit.** A drill that starts while production is down looks like its recovery. Production then reports that it was replaced.

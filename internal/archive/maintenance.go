@@ -130,12 +130,22 @@ func (s *Shipper) pruneMarks(ctx context.Context) (cutoff base.WallTime, _ error
 // pruneHistories keeps the latest of bases that precedes cutoff, and everything after it. It also keeps checkedBase, which may be
 // nil, since the damaged base that it has replaced can have the same time.
 func (c instanceClient) pruneHistories(ctx context.Context, bases []baseName, checkedBase *baseName, cutoff, now base.WallTime) error {
+	discontinuities, err := c.listDiscontinuities(ctx)
+	if err != nil {
+		return err
+	}
 	// A base with a wrong time neither expires the bases before it, nor keeps those after it.
 	keptIndex := -1
 	for index, listed := range bases {
-		if listed.time <= cutoff {
+		storedAt := listed.time
+		for _, d := range discontinuities[listed.history] {
+			if d.index < listed.end && d.before <= now {
+				storedAt = max(storedAt, d.before)
+			}
+		}
+		if storedAt <= cutoff {
 			keptIndex = index
-		} else if listed.time <= now {
+		} else if storedAt <= now {
 			break
 		}
 		if checkedBase != nil && listed == *checkedBase {

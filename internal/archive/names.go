@@ -18,6 +18,7 @@ import (
 //	nodes/NODE                                                     the marks of a node; the only object whose content changes
 //	removed/INSTANCE                                               empty; its age is the time since the service has lacked the instance
 //	processes/NODE-PROCESS                                         empty; shows the other nodes that a process writes to this archive
+//	instances/INSTANCE/replaced/LINEAGE                            empty; another history has followed one of that lineage
 //	instances/INSTANCE/times/HISTORY-INDEX-BEFORE-AFTER            empty; a discontinuity of the times of commits
 //	instances/INSTANCE/bases/HISTORY-END-START-TIME-COPY           the manifest of a base
 //	instances/INSTANCE/HISTORY/pages/START-COPY/NUMBER             a part of its pages
@@ -29,6 +30,7 @@ const (
 	removedDirectory   = "removed/"
 	instancesDirectory = "instances/"
 	processesDirectory = "processes/"
+	replacedDirectory  = "replaced/"
 	timesDirectory     = "times/"
 	basesDirectory     = "bases/"
 	pagesDirectory     = "pages/"

@@ -59,15 +59,33 @@ func (s *Shipper) checkMayReplace(ctx context.Context, bases []baseName, reader 
 	if err == nil {
 		err = s.checkWriterHasStopped(latest.history, reader, storeTime)
 	}
-	s.isRefused = err != nil
+	if s.isRefused = err != nil; s.isRefused {
+		return err
+	}
+	// The retention deletes the bases of that lineage, but its machines can return later.
+	_, err = s.client.putObject(ctx, s.client.formatReplacedName(latest.history.lineage), nil)
 	return err
 }
 
-// checkNotSuperseded fails if the lineage of the instance has a history, and the history of latest has a higher generation. A new
+func (c instanceClient) formatReplacedName(lineage uint64) string {
+	return fmt.Sprintf("%s%s%016x", c.prefix, replacedDirectory, lineage)
+}
+
+// hasHadLineage reports whether the archive, which has bases, has ever had a history of lineage.
+func (c instanceClient) hasHadLineage(ctx context.Context, lineage uint64, bases []baseName) (bool, error) {
+	for object, err := range c.listObjects(ctx, c.prefix+replacedDirectory, "") {
+		if err != nil || object.Name == c.formatReplacedName(lineage) {
+			return err == nil, err
+		}
+	}
+	return slices.ContainsFunc(bases, func(b baseName) bool { return b.history.lineage == lineage }), nil
+}
+
+// checkNotSuperseded fails if the lineage of the instance has had a history, and the history of latest has a higher generation. A new
 // lineage comes from an operator's restore, whose backup can have any generation.
 func (s *Shipper) checkNotSuperseded(ctx context.Context, latest baseName, bases []baseName) (err error) {
-	if !slices.ContainsFunc(bases, func(b baseName) bool { return b.history.lineage == s.source.Cursor.GetLineage() }) {
-		return nil
+	if isKnown, err := s.client.hasHadLineage(ctx, s.source.Cursor.GetLineage(), bases); !isKnown {
+		return err
 	}
 	if s.generation, err = s.source.ReadGeneration(s.running); err != nil {
 		return err

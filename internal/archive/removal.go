@@ -74,6 +74,14 @@ func (c instanceClient) deleteHistories(ctx context.Context) error {
 			return err
 		}
 	}
+	for object, err := range c.listObjects(ctx, c.prefix+replacedDirectory, "") {
+		if err == nil {
+			err = c.deleteObject(ctx, object.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	end := baseName{history: history{ordinal: math.MaxUint64}}
 	if err := c.deleteDiscontinuitiesBefore(ctx, end); err != nil {
 		return err

@@ -29,6 +29,9 @@ type stateLog struct {
 	latest uint64
 	// parents has the parent of each process's latest proposal.
 	parents map[*cluster.Process]uint64
+	// leader has made the latest proposal, and formerLeaders has the other proposers.
+	leader        *cluster.Process
+	formerLeaders map[*cluster.Process]*formerLeader
 }
 
 func (l *stateLog) recordProposal(process *cluster.Process, changes []byte, now time.Time) error {
@@ -36,7 +39,11 @@ func (l *stateLog) recordProposal(process *cluster.Process, changes []byte, now 
 	if _, isKnown := l.states[after]; !isKnown {
 		l.states[after] = proposedState{before, now}
 	}
-	l.latest, l.parents[process] = after, before
+	if l.leader != nil && l.leader != process {
+		l.formerLeaders[l.leader] = &formerLeader{supersededAt: now}
+	}
+	delete(l.formerLeaders, process)
+	l.latest, l.parents[process], l.leader = after, before, process
 	return err
 }
 
@@ -58,13 +65,19 @@ type restoredState struct {
 	// at is the requested time, or that of the restore. minChecksum, unless 0, is a state that the result must include.
 	at          time.Time
 	minChecksum uint64
+	// completeUntil is the time until which the restore claims to have every commit.
+	completeUntil time.Time
 }
 
 // restoreState restores target from the present content of the store, and checks the structure of the result. rows may be nil.
-func (a *archivedFleet) restoreState(target archive.Target, rows *checker.History) (state database.Position, _ error) {
-	ctx := a.Controller().Context()
+func (a *archivedFleet) restoreState(target archive.Target, rows *checker.History) (restoredState, error) {
+	return a.restoreSnapshot(a.store.takeSnapshot(), target, rows)
+}
+
+func (a *archivedFleet) restoreSnapshot(snapshot *objectStore, target archive.Target, rows *checker.History) (restoredState, error) {
+	ctx, state := a.Controller().Context(), restoredState{instance: target.Instance, at: cmp.Or(target.At, a.getTrueTime())}
 	err := a.RunOnEmptyDisk(func(environment base.Environment) error {
-		reader, err := archive.OpenReader(ctx, archive.ReaderOptions{Store: a.store.takeSnapshot(), Service: a.trucks.Name, Environment: environment})
+		reader, err := archive.OpenReader(ctx, archive.ReaderOptions{Store: snapshot, Service: a.trucks.Name, Environment: environment})
 		if err != nil {
 			return err
 		}
@@ -72,9 +85,11 @@ func (a *archivedFleet) restoreState(target archive.Target, rows *checker.Histor
 		if err != nil {
 			return err
 		}
-		if state, err = reader.Restore(ctx, plan, cluster.DatabasePath, func(int64) {}); err != nil {
+		position, err := reader.Restore(ctx, plan, cluster.DatabasePath, func(int64) {})
+		if err != nil {
 			return err
 		}
+		state.checksum, state.completeUntil = position.Checksum, plan.CompleteUntil
 		db, err := database.Open(database.Options{Path: cluster.DatabasePath, Environment: environment})
 		if err != nil {
 			return err
@@ -93,12 +108,12 @@ func (a *archivedFleet) restoreState(target archive.Target, rows *checker.Histor
 
 // sampleEnd restores the end of the archive of instance, which must be intact whatever the nodes are doing.
 func (a *archivedFleet) sampleEnd(instance string) error {
-	sample := restoredState{instance: instance, at: a.getTrueTime(), minChecksum: a.archivedChecksums[instance]}
-	if sample.minChecksum == 0 && !a.hasManifest(instance) {
+	minChecksum := a.archivedChecksums[instance]
+	if minChecksum == 0 && !a.hasManifest(instance) {
 		return nil
 	}
-	state, err := a.restoreState(archive.Target{Instance: instance}, nil)
-	sample.checksum = state.Checksum
+	sample, err := a.restoreState(archive.Target{Instance: instance}, nil)
+	sample.minChecksum = minChecksum
 	a.restored = append(a.restored, sample)
 	return err
 }
@@ -112,20 +127,28 @@ func (a *archivedFleet) hasManifest(instance string) bool {
 	return false
 }
 
-// samplePast restores the time of expected, unless that precedes the first base or the retention.
+// samplePast restores the time of expected, unless that precedes the first base or the retention. Only a fault of the store can
+// have left a gap there, and the earlier state must then have expected.minChecksum.
 func (a *archivedFleet) samplePast(expected restoredState) error {
-	state, err := a.restoreState(archive.Target{Instance: expected.instance, At: expected.at, AllowsEarlier: true}, nil)
-	// A write that arrives late can return the manifest of an expired base, until the next pruning.
-	if isPruned := a.getTrueTime().Sub(expected.at) > a.limits.Archive.Retention; isPruned && base.GetCode(err) == base.CodeCorrupt ||
-		base.GetCode(err) == base.CodeExpired && (isPruned || expected.minChecksum == 0) {
+	target := archive.Target{Instance: expected.instance, At: expected.at}
+	sample, err := a.restoreState(target, nil)
+	awaitsMark := errors.Is(err, archive.ErrAfterEnd) && a.getTrueTime().Sub(expected.at) < maxArchiveLag
+	if base.GetCode(err) == base.CodeExpired && (awaitsMark || !a.boundsLag || expected.minChecksum == 0) {
+		a.Counters["archive_time_refused"]++
+		target.AllowsEarlier = true
+		sample, err = a.restoreState(target, nil)
+	}
+	isPruned := a.getTrueTime().Sub(expected.at) > a.limits.Archive.Retention
+	if base.GetCode(err) == base.CodeExpired && (isPruned || expected.minChecksum == 0) {
 		return nil
 	}
-	expected.checksum = state.Checksum
-	a.restored = append(a.restored, expected)
+	sample.minChecksum = expected.minChecksum
+	a.restored = append(a.restored, sample)
 	return err
 }
 
-// checkRestoredStates requires that each restore has returned a committed state, without a commit that began after its time.
+// checkRestoredStates requires that each restore has returned a committed state, without a commit that began after its time, and with
+// each that was confirmed before the time that it claims. The proposal of the next state proves such a confirmation.
 func (a *archivedFleet) checkRestoredStates() error {
 	for _, instance := range a.instanceNames[1:] {
 		log := a.logs[instance]
@@ -138,6 +161,9 @@ func (a *archivedFleet) checkRestoredStates() error {
 				return fmt.Errorf("the restore of %s at %v has returned checksum %016x, which was never committed", instance, restored.at, restored.checksum)
 			case log.states[restored.checksum].proposedAt.After(restored.at):
 				return fmt.Errorf("the restore of %s at %v has a commit of %v", instance, restored.at, log.states[restored.checksum].proposedAt)
+			case index+2 < len(committed) && log.states[committed[index+2]].proposedAt.Before(restored.completeUntil):
+				return fmt.Errorf("the restore of %s claims every commit until %v, but lacks one that was confirmed before %v", instance,
+					restored.completeUntil, log.states[committed[index+2]].proposedAt)
 			case index < slices.Index(committed, restored.minChecksum):
 				return fmt.Errorf("the restore of %s at %v ends with the commit of %v, although the archive had that of %v", instance, restored.at,
 					log.states[restored.checksum].proposedAt, log.states[restored.minChecksum].proposedAt)
@@ -159,7 +185,7 @@ func (a *archivedFleet) checkEndEqualsDatabases() error {
 		if err != nil {
 			return err
 		}
-		if state.Checksum != a.logs[instance].latest {
+		if state.checksum != a.logs[instance].latest {
 			return fmt.Errorf("the archive of %s lacks its last commit", instance)
 		}
 	}

@@ -35,6 +35,8 @@ var errStoreFault = errors.New("the simulated store has failed")
 type storedObject struct {
 	data       []byte
 	modifiedAt time.Time
+	// writer is nil unless a node has stored the object.
+	writer *cluster.Process
 }
 
 // objectStore is the bucket that all nodes share. As an archive.Store, it answers at once and never fails.
@@ -43,10 +45,12 @@ type objectStore struct {
 	objects    map[string]storedObject
 	latency    time.Duration
 	fault      storeFault
+	// observeMarks follows each write of a node's marks.
+	observeMarks func(writer *cluster.Process)
 }
 
 func (s *objectStore) Put(_ context.Context, name string, data []byte) error {
-	s.objects[name] = storedObject{bytes.Clone(data), s.simulation.getTrueTime()}
+	s.objects[name] = storedObject{data: bytes.Clone(data), modifiedAt: s.simulation.getTrueTime()}
 	return nil
 }
 
@@ -114,7 +118,10 @@ func (r remoteStore) Put(ctx context.Context, name string, data []byte) error {
 	data = bytes.Clone(data)
 	return r.sendRequest(ctx, true, func() {
 		r.store.simulation.Tracef(world.TopicLog, r.process.Name(), "the archive stores %s", name)
-		_ = r.store.Put(ctx, name, data)
+		r.store.objects[name] = storedObject{data, r.store.simulation.getTrueTime(), r.process}
+		if strings.Contains(name, "/nodes/") {
+			r.store.observeMarks(r.process)
+		}
 	})
 }
 

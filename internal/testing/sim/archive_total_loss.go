@@ -11,6 +11,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/testing/checker"
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 )
 
@@ -24,17 +25,18 @@ func (a *archivedFleet) loseAllDisks() error {
 	}
 	a.Sleep(a.drawOffset(loadDuration))
 	clear(a.submissions.ids) // Their idempotency keys may be lost.
-	nodes := a.listTrucksNodes()
+	nodes, lostDisks, lostAt := a.listTrucksNodes(), map[*machine]disk.Snapshot{}, a.getTrueTime()
+	for _, instance := range a.instanceNames[1:] {
+		a.unrecoveredInstances[instance] = true
+	}
 	for _, m := range nodes {
 		m.Tracef("loses its disk for good")
 		killNode(m)
 		m.Disk.LosePower()
+		lostDisks[m] = m.Disk.TakeSnapshot()
 		m.Disk.RestoreSnapshot(nil)
 	}
 	a.Sleep(loadDuration)
-	for _, instance := range a.instanceNames[1:] {
-		a.unrecoveredInstances[instance] = true
-	}
 	for _, m := range nodes {
 		m.Start()
 	}
@@ -56,7 +58,10 @@ func (a *archivedFleet) loseAllDisks() error {
 	if err := a.waitUntilSettled(func() error { return cmp.Or(a.checkIsArchived(), a.checkEndEqualsDatabases()) }); err != nil {
 		return fmt.Errorf("after the restore in place: %w", err)
 	}
-	return a.checkReports(reports)
+	if err := a.checkReports(reports); err != nil {
+		return err
+	}
+	return a.startReplacedNodes(nodes, lostDisks, lostAt)
 }
 
 // runOnNode returns the result of operation in the process of m.

@@ -169,7 +169,7 @@ func checkResubmissions(ctx context.Context, node *callkernel.Node, key int, id 
 func (f *fleet) queryBooking(process *cluster.Process, key int) error {
 	count, err := countBookings.RunAt(process.Context(), process.Node, strconv.Itoa(key), key)
 	switch {
-	case errors.Is(err, context.DeadlineExceeded) && f.hasOverlappingFaults:
+	case errors.Is(err, context.DeadlineExceeded) && (f.hasOverlappingFaults || len(f.unrecoveredInstances) > 0):
 		return nil
 	case err != nil:
 		return ignoreRefusal(fmt.Errorf("query %d: %w", key, err))

@@ -20,8 +20,9 @@ const (
 	maxArchiveLag = 5 * time.Second
 )
 
-// archiveScenario is failoverScenario with an archive, whose store is slow or fails. Every restored state must be a committed one. Some
-// seeds end with the loss of all disks under load, and a restore in place.
+// archiveScenario is failoverScenario with an archive, whose store is slow or fails. Every restored state must be the committed one of its
+// time. A seed ends with a step of a clock, with a deploy without the archive, or with the loss of all disks under load, a restore in place
+// and the return of the lost disks.
 var archiveScenario = Scenario{
 	Name:              "archive",
 	run:               runArchiveScenario,
@@ -30,6 +31,7 @@ var archiveScenario = Scenario{
 		"archive_store_down", "archive_store_hung", "archive_store_full", "archive_store_slow", "archive_store_ambiguous", "archive_late_write",
 		"archive_gap", "archive_object_pruned", "archive_state_restored", "archive_lag_bounded", "deposed_kernel_read",
 		"archive_restored_in_place", "archive_restore_interrupted", "archive_lost_effect_reported", "archive_lost_call_reported",
+		"archive_former_leader_restored", "archive_clock_stepped", "archive_deploy_without_archive", "archive_replaced_nodes_returned",
 	},
 }
 
@@ -44,6 +46,12 @@ type archivedFleet struct {
 	restored          []restoredState
 	// boundsLag says that maxArchiveLag applies, and that no gap may arise.
 	boundsLag bool
+	// samplesFormerLeaders is false during the last fault of a run, in which the end of the archive can have an upper bound as its time.
+	samplesFormerLeaders bool
+	// omitsArchive applies to the processes that start.
+	omitsArchive bool
+	// hasReplacedNodes says that the nodes run on the disks that a restore has replaced, so that no stateLog has their commits.
+	hasReplacedNodes bool
 }
 
 func runArchiveScenario(s *simulation) error {
@@ -84,29 +92,35 @@ func runArchiveScenario(s *simulation) error {
 		return err
 	}
 	s.Sleep(30*time.Second - min(s.Elapsed(), 30*time.Second))
-	if err := cmp.Or(a.waitUntilSubmitted(), a.checkArchive(), f.checkFinalHistory()); err != nil || random.IntN(3) > 0 {
+	if err := cmp.Or(a.waitUntilSubmitted(), a.checkArchive(), f.checkFinalHistory()); err != nil {
 		return err
 	}
 	stopPolling()
-	return a.loseAllDisks()
+	a.samplesFormerLeaders = false
+	return world.DrawElement(random, a.loseAllDisks, a.stepClock, a.deployWithoutArchive)()
 }
 
 func newArchivedFleet(f *fleet) *archivedFleet {
-	a := &archivedFleet{fleet: f, logs: map[string]*stateLog{}, archivedChecksums: map[string]uint64{}}
+	a := &archivedFleet{fleet: f, logs: map[string]*stateLog{}, archivedChecksums: map[string]uint64{}, samplesFormerLeaders: true}
 	a.store = &objectStore{
 		simulation: f.simulation, objects: map[string]storedObject{}, latency: world.DrawLogUniform(f.Random(), time.Millisecond, 50*time.Millisecond),
 	}
+	a.store.observeMarks = a.sampleFormerLeader
 	for _, instance := range f.instanceNames[1:] {
-		a.logs[instance] = &stateLog{states: map[uint64]proposedState{}, parents: map[*cluster.Process]uint64{}}
+		a.logs[instance] = &stateLog{
+			states: map[uint64]proposedState{}, parents: map[*cluster.Process]uint64{}, formerLeaders: map[*cluster.Process]*formerLeader{},
+		}
 	}
 	f.limits.SendsCallTags = true
 	f.adjustNode = func(process *cluster.Process, config *callkernel.NodeConfig, environment *base.Environment) {
 		if config.Service != f.trucks.Name {
 			return
 		}
-		config.Archive = &callkernel.ArchiveConfig{Store: remoteStore{a.store, process}}
+		if !a.omitsArchive {
+			config.Archive = &callkernel.ArchiveConfig{Store: remoteStore{a.store, process}}
+		}
 		environment.ObserveProposal = func(instance string, changes []byte) {
-			if process.IsAlive() {
+			if process.IsAlive() && !a.hasReplacedNodes {
 				f.Fail(a.logs[instance].recordProposal(process, changes, f.getTrueTime()))
 			}
 		}
@@ -202,8 +216,7 @@ func (a *archivedFleet) pollInstance(instance string) error {
 		return nil
 	}
 	a.Counters["archive_lag_bounded"] = 1
-	// A paused leader is behind until it learns of its successor.
-	if a.Counters["takeover_pause"] == 0 && max(stats.Lag, stats.MaxLag) > maxArchiveLag || stats.Gaps > 0 {
+	if max(stats.Lag, stats.MaxLag) > maxArchiveLag || stats.Gaps > 0 {
 		return fmt.Errorf("the archive of %s is behind or has a gap, although its store works: %+v", instance, *stats)
 	}
 	return nil
