@@ -51,3 +51,13 @@ monotonic clock or by two times of the store. A writer that was seen to be live 
 
 An identity object in the archive needs a conditional write, or nodes that start together create several. A copy of it on each disk does not help a new node. So each process stores its own object, and the other
 nodes, which know it from its report, look for that in their stores. This needs no agreement, ends by itself when an emptied archive is refilled, and also finds a stale copy of the archive.
+A node without peers compares with the object of its previous process, whose name it keeps on its disk.
+
+## The check
+
+The scenario `archive` always restored with `AllowsEarlier`, and bounded a state from below only by what a node had reported as archived. It now requires of every restore that it has each commit
+which was confirmed before the time that it claims. It restores what a former leader alone has stored, and ends with a clock step, a deploy without the archive, or the return of replaced disks.
+
+With the product of 6209476b, 156 of 200 seeds fail: 70 by replaced nodes, 35 with a commit after their time, and 51 without a confirmed commit, of which 2 are marks of former leaders.
+
+Seed 771100193 of 6209476b was a mistake of the scenario. A query was under way when all disks were destroyed, and its timeout counted as a violation. With only that corrected, the seed passes there.

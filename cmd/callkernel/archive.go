@@ -22,6 +22,9 @@ import (
 // inventoryTaskCount is the number of instances whose archives are listed at once.
 const inventoryTaskCount = 8
 
+// volumeTimeout bounds the first access to the directory of an archive.
+const volumeTimeout = 15 * time.Second
+
 // archiveFlags locate the archive of one service.
 type archiveFlags struct{ location, keyFile, serviceID string }
 
@@ -40,10 +43,23 @@ func (f *archiveFlags) openStore() (archive.Store, error) {
 		return s3archive.Open(f.location)
 	}
 	store, err := archive.NewDirectoryStore(f.location)
-	if info, statErr := os.Stat(f.location); err == nil && (statErr != nil || !info.IsDir()) {
-		return nil, newExitError(exitUsage, "--archive %q is not a directory", f.location)
+	if err != nil {
+		return nil, err
 	}
-	return store, err
+	results := make(chan bool, 1)
+	go func() { // A network volume can block it without a bound.
+		info, err := os.Stat(f.location)
+		results <- err == nil && info.IsDir()
+	}()
+	select {
+	case isDirectory := <-results:
+		if !isDirectory {
+			return nil, newExitError(exitUsage, "--archive %q is not a directory", f.location)
+		}
+		return store, nil
+	case <-time.After(volumeTimeout):
+		return nil, fmt.Errorf("the volume of --archive %q has not responded within %v", f.location, volumeTimeout)
+	}
 }
 
 // openArchive returns the archive of the selected service, and its selected instances. The directory is optional.
@@ -177,6 +193,9 @@ func printInventories(p *printer, inventories []archive.Inventory) {
 	for _, inventory := range inventories {
 		for _, problem := range inventory.Problems {
 			p.printLine("%s: %s", inventory.Instance, problem)
+		}
+		if inventory.UnencryptedBases > 0 {
+			p.printLine("%s: the periods before the first key are omitted; to list or restore them, omit --archive-key", inventory.Instance)
 		}
 	}
 	p.printLine("%d objects, %s", objectCount, humanize.IBytes(uint64(byteCount)))

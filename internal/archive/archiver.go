@@ -36,6 +36,8 @@ type Options struct {
 	// ListOtherProcesses returns the responding ones of the service that have reported Archiver.HasStoredRecord. Notify follows a change of that.
 	ListOtherProcesses func() []Process
 	Notify             func()
+	// RecordFile is on the node's own disk.
+	RecordFile RecordFile
 	// ListInstances returns the sorted names of the service's instances.
 	ListInstances func() []string
 	Scheduler     base.Scheduler
@@ -49,8 +51,10 @@ type Archiver struct {
 	options                 Options
 	client                  *client
 	segmentSlots, baseSlots semaphore
-	lifetime                context.Context
-	endLifetime             context.CancelFunc
+	// fileSlot is held for each use of Options.RecordFile.
+	fileSlot    semaphore
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// signal wakes the task that writes the marks, which notifies ended after its last write.
 	signal, ended   base.Signal
 	hasStoredRecord atomic.Bool
@@ -102,7 +106,8 @@ func NewArchiver(options Options) *Archiver {
 	a := &Archiver{
 		options: options, client: &client{store: options.Store, keyFile: options.KeyFile, scheduler: scheduler},
 		segmentSlots: semaphore{scheduler: scheduler, freeCount: segmentSlotCount}, baseSlots: semaphore{scheduler: scheduler, freeCount: baseSlotCount},
-		signal: scheduler.NewSignal(), ended: scheduler.NewSignal(), random: rand.New(options.Random), instances: map[string]*instanceState{},
+		fileSlot: semaphore{scheduler: scheduler, freeCount: 1},
+		signal:   scheduler.NewSignal(), ended: scheduler.NewSignal(), random: rand.New(options.Random), instances: map[string]*instanceState{},
 	}
 	a.lifetime, a.endLifetime = context.WithCancel(context.Background())
 	scheduler.Go(a.runMarkWriter)
@@ -119,6 +124,7 @@ func (a *Archiver) Close() {
 	a.signal.Notify()
 	_ = base.WaitWithTimeout(context.Background(), a.options.Scheduler, a.ended, flushTimeout) // The context cannot end.
 	a.endLifetime()
+	_ = a.fileSlot.runWithSlot(context.Background(), func() error { return nil }) // The context cannot end.
 }
 
 // GetStats returns the totals of all instances.

@@ -32,7 +32,7 @@ func NewDirectoryStore(directory string) (Store, error) {
 			"the archive's directory %q is a URL; a bucket has the form s3://BUCKET/PREFIX, and in Go needs package s3archive", directory)
 	}
 	absolute, err := filepath.Abs(directory)
-	return directoryStore(absolute), err
+	return interruptibleStore{directoryStore(absolute), make(chan struct{}, maxFileOperations)}, err
 }
 
 func (d directoryStore) getPath(name string) string {
@@ -59,7 +59,7 @@ func (d directoryStore) Put(_ context.Context, name string, data []byte) error {
 		err = os.Rename(file.Name(), target)
 	}
 	if err != nil {
-		_ = os.Remove(file.Name()) // err is the cause, and Delete removes a leftover.
+		_ = os.Remove(file.Name()) // err is the cause, and deleteLeftovers removes a leftover.
 		return err
 	}
 	return syncDirectory(directory)
@@ -151,9 +151,28 @@ func removeUnusedDirectory(directory string) bool {
 		} else if len(entries) == 0 { // Readdir omits a file that was renamed or deleted after it had read its name.
 			continue
 		}
-		isLeftover := strings.HasPrefix(entries[0].Name(), temporaryPrefix) && time.Since(entries[0].ModTime()) > temporaryRetention
-		if !isLeftover || os.Remove(filepath.Join(directory, entries[0].Name())) != nil {
+		if !isLeftover(entries[0]) || os.Remove(filepath.Join(directory, entries[0].Name())) != nil {
 			return false
 		}
 	}
+}
+
+func isLeftover(file fs.FileInfo) bool {
+	return strings.HasPrefix(file.Name(), temporaryPrefix) && time.Since(file.ModTime()) > temporaryRetention
+}
+
+// deleteLeftovers deletes the files below prefix that a crash has left. They have content, but no List returns them.
+func (d directoryStore) deleteLeftovers(ctx context.Context, prefix string) error {
+	return fs.WalkDir(os.DirFS(string(d)), path.Clean(prefix), func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			var file fs.FileInfo
+			if file, err = entry.Info(); err == nil && isLeftover(file) {
+				err = d.Delete(ctx, name)
+			}
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) { // A Put or a Delete is concurrent.
+			return ctx.Err()
+		}
+		return err
+	})
 }

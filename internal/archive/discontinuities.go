@@ -22,6 +22,8 @@ type discontinuity struct {
 	before, after base.WallTime
 }
 
+func (d discontinuity) getAdvance() time.Duration { return time.Duration(d.after - d.before) }
+
 // chainClock is what a Shipper knows of the clock that has timed the latest commit of its chain.
 type chainClock struct {
 	// offset is valid only if isLocal.
@@ -56,12 +58,11 @@ func (d *discontinuityDetector) addCommit(commit replication.TimedChange, previo
 		latest.after = max(latest.after, next.after)
 	case commit.IsUpperBound || isStep || next.after < previousTime:
 		// If the time has advanced as far at the latest takeover as it now goes back, that leader's clock can have been ahead from the start.
-		regression := time.Duration(next.before-next.after) - maxClockOffsetChange
-		if regression > 0 && time.Duration(takeover.after-takeover.before) >= regression {
+		if regression := -next.getAdvance() - maxClockOffsetChange; regression > 0 && takeover.getAdvance() >= regression {
 			d.detected = append(d.detected, takeover)
 		}
 		d.detected, d.state.takeover = append(d.detected, next), discontinuity{}
-	case commit.Term != d.state.term:
+	case commit.Term != d.state.term, !d.clock.isLocal && next.getAdvance() > takeover.getAdvance(): // No step of another process is known.
 		d.state.takeover = next
 	}
 	d.state.term, d.clock, d.followsUpperBound = commit.Term, chainClock{isLocal: commit.IsLocal, offset: commit.ClockOffset}, commit.IsUpperBound

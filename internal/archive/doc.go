@@ -21,7 +21,7 @@
 //  5. No history begins while another node extends the latest one (other_writers.go).
 //
 // names.go has the names of the objects, and object.go their encoding. Encryption hides neither names, sizes nor times, and with a key
-// file, an object that is not encrypted is refused. The directory testdata has a plain and an encrypted archive, which never change.
+// file, an object that is not encrypted is refused. The directory testdata has archives of released builds, which never change.
 //
 // A segment has about 2 MiB at most, or one commit of up to 8 MiB. A base is read in parts of 4 MiB, at up to 64 MiB/s per node. A new one
 // follows once the later segments exceed both the database and 64 MiB, at most every 10 minutes; a segment counts 16 KiB more for its

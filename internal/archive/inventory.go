@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ type Inventory struct {
 	Bytes   int64 `json:"bytes"`
 	// Problems describes each object that is missing or damaged.
 	Problems []string `json:"problems"`
+	// UnencryptedBases counts those that precede the first key. Their periods are omitted, and can be restored only without a key file.
+	UnencryptedBases int `json:"unencrypted_bases,omitzero"`
 }
 
 // inventoryBuilder makes one Inventory.
@@ -42,6 +45,8 @@ type inventoryBuilder struct {
 	// unverified are listed objects that wait to be read together.
 	unverified []Object
 	problems   []problem
+	// firstEncrypted is the base that follows the last one without encryption, or else the first base.
+	firstEncrypted *baseName
 	// spans are those of the history that is being added.
 	spans []timeSpan
 }
@@ -51,13 +56,15 @@ type problem struct {
 	history     history
 	index       uint64
 	description string
+	// isUnencrypted is no problem in the data that precedes inventoryBuilder.firstEncrypted.
+	isUnencrypted bool
 }
 
 // BuildInventory lists the archive of instance. Unless noteVerified is nil, it also reads and verifies each object, and passes its size.
 func (r *Reader) BuildInventory(ctx context.Context, instance string, noteVerified func(byteCount int64)) (Inventory, error) {
 	s := &inventoryBuilder{reader: r, client: r.client.selectInstance(r.servicePrefix, instance), verify: noteVerified}
 	s.Inventory = Inventory{Instance: instance, Periods: []Period{}, Problems: []string{}}
-	bases, err := s.client.listBases(ctx)
+	bases, err := s.client.listRetainedBases(ctx)
 	if err != nil {
 		return s.Inventory, err
 	}
@@ -82,6 +89,9 @@ func (r *Reader) BuildInventory(ctx context.Context, instance string, noteVerifi
 	if err := s.reportProblems(ctx); err != nil {
 		return s.Inventory, err
 	}
+	if noteVerified != nil && base.GetCode(r.markErr) == base.CodeCorrupt {
+		s.Problems = append(s.Problems, r.markErr.Error())
+	}
 	if _, err = r.PlanRestore(ctx, Target{Instance: instance}); base.GetCode(err) != base.CodeCorrupt {
 		return s.Inventory, err
 	}
@@ -91,12 +101,13 @@ func (r *Reader) BuildInventory(ctx context.Context, instance string, noteVerifi
 	return s.Inventory, nil
 }
 
-// noteProblem records an error with CodeCorrupt, and returns any other.
+// noteProblem records an error with CodeCorrupt or errNotEncrypted, and returns any other.
 func (s *inventoryBuilder) noteProblem(h history, index uint64, err error) error {
-	if base.GetCode(err) != base.CodeCorrupt {
+	isUnencrypted := errors.Is(err, errNotEncrypted)
+	if base.GetCode(err) != base.CodeCorrupt && !isUnencrypted {
 		return err
 	}
-	s.problems = append(s.problems, problem{h, index, err.Error()})
+	s.problems = append(s.problems, problem{h, index, err.Error(), isUnencrypted})
 	return nil
 }
 
@@ -107,6 +118,9 @@ func (s *inventoryBuilder) reportProblems(ctx context.Context) error {
 	}
 	bases, err := s.client.listBases(ctx)
 	for _, p := range s.problems {
+		if first := s.firstEncrypted; p.isUnencrypted && (first == nil || cmp.Or(p.history.compare(first.history), cmp.Compare(p.index, first.end)) <= 0) {
+			continue
+		}
 		if slices.ContainsFunc(bases, func(b baseName) bool { return cmp.Or(b.history.compare(p.history), cmp.Compare(b.start, p.index)) <= 0 }) {
 			s.Problems = append(s.Problems, p.description)
 		}
@@ -117,20 +131,26 @@ func (s *inventoryBuilder) reportProblems(ctx context.Context) error {
 func (s *inventoryBuilder) addHistory(ctx context.Context, bases []baseName) error {
 	var complete []baseName
 	for _, b := range bases {
-		if err := s.client.checkParts(ctx, b, func(part Object) error { return s.addObject(ctx, part) }); err == nil {
+		err := s.client.checkParts(ctx, b, func(part Object) error { return s.addObject(ctx, part) })
+		if errors.Is(err, errNotEncrypted) {
+			s.UnencryptedBases, s.firstEncrypted = s.UnencryptedBases+1, nil
+			continue
+		}
+		if s.firstEncrypted = cmp.Or(s.firstEncrypted, &b); err == nil {
 			complete = append(complete, b)
 		} else if err := s.noteProblem(b.history, b.start, err); err != nil {
 			return err
 		}
 	}
-	// run joins the segments since the latest break.
+	// run joins the segments since the latest break, and runs has the earlier ones.
 	var run *segmentName
+	var runs []segmentName
 	for listed, err := range s.client.listSegments(ctx, bases[0].history, 0) {
 		if err == nil {
 			err = s.addObject(ctx, Object{Name: s.client.formatSegmentName(listed.segmentName), Size: listed.size})
 		}
 		if err == nil && run != nil && listed.after > run.last {
-			s.addPeriod(*run, complete)
+			runs = append(runs, *run)
 			err, run = s.checkBreak(ctx, run.last, listed.segmentName), nil
 		}
 		if err != nil {
@@ -142,9 +162,35 @@ func (s *inventoryBuilder) addHistory(ctx context.Context, bases []baseName) err
 		run = &listed.segmentName
 	}
 	if run != nil {
-		s.addPeriod(*run, complete)
+		runs = append(runs, *run)
 	}
+	for _, run := range runs {
+		s.addPeriod(run, complete)
+	}
+	s.checkEnds(bases[0], complete, runs)
 	return nil
+}
+
+// checkEnds records a problem for each of bases, and for each mark from first on, whose commits none of runs has. No break shows
+// that the first or the last segments of a chain are missing.
+func (s *inventoryBuilder) checkEnds(first baseName, bases []baseName, runs []segmentName) {
+	checkRange := func(start, end uint64, description string) {
+		if !slices.ContainsFunc(runs, func(run segmentName) bool { return run.after <= start && end <= run.last }) {
+			s.problems = append(s.problems, problem{history: first.history, index: start, description: description})
+		}
+	}
+	for _, b := range bases {
+		checkRange(b.start, b.end, fmt.Sprintf("the base copy of history %d from %s lacks the commits of its period", b.history.ordinal, formatWallTime(b.time)))
+	}
+	var indexes []uint64
+	for _, node := range s.reader.marks {
+		for _, m := range node.marks {
+			if m.instance == s.Instance && m.history == first.history && m.index >= first.end && !slices.Contains(indexes, m.index) {
+				indexes = append(indexes, m.index)
+				checkRange(m.index, m.index, fmt.Sprintf("the commit of history %d at index %d is missing", m.history.ordinal, m.index))
+			}
+		}
+	}
 }
 
 // checkBreak records a problem if next belongs to the chain that has the index last, as opposed to one after a gap.
@@ -152,7 +198,7 @@ func (s *inventoryBuilder) checkBreak(ctx context.Context, last uint64, next seg
 	content, err := s.client.getSegment(ctx, next)
 	if err == nil && content.origin < next.after {
 		description := fmt.Sprintf("the commits of history %d from index %d to %d are missing", next.history.ordinal, last+1, next.after)
-		s.problems = append(s.problems, problem{next.history, next.after, description})
+		s.problems = append(s.problems, problem{history: next.history, index: next.after, description: description})
 	}
 	return s.noteProblem(next.history, next.last, err)
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,6 +11,9 @@ import (
 
 // maxMaintenanceInterval is the period of runMaintenance, unless a quarter of Limits.Retention is less.
 const maxMaintenanceInterval = 10 * time.Minute
+
+// maintenancesPerSweep is the number of runs of runMaintenance that share one search for leftovers, which reads every directory of the instance.
+const maintenancesPerSweep = 6
 
 // maintenanceResult has the bases that were stored while the Shipper's chain had knownBase.
 type maintenanceResult struct {
@@ -44,8 +48,14 @@ func (s *Shipper) superviseMaintenance() {
 	if s.maintenanceAt = a.getTime() + s.getMaintenanceInterval(); s.chain != nil {
 		knownBase = s.chain.base
 	}
+	isSweepDue := s.maintenanceCount%maintenancesPerSweep == 0
+	s.maintenanceCount++
 	a.options.Scheduler.Go(func() {
-		s.reportResult(maintaining, s.runMaintenance(s.running, knownBase))
+		err := s.runMaintenance(s.running, knownBase)
+		if isSweepDue {
+			err = cmp.Or(err, s.client.deleteLeftovers(s.running, s.client.prefix))
+		}
+		s.reportResult(maintaining, err)
 		a.update(func() { s.isMaintaining = false })
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,6 +34,9 @@ const (
 	// maxContentBytes is far above any segment or part, and bounds the memory that a forged length takes.
 	maxContentBytes = 64 << 20
 )
+
+// errNotEncrypted is in the error for an intact object without encryption that is read with a key.
+var errNotEncrypted = errors.New("not encrypted")
 
 func computeObjectChecksum(name string, data []byte) uint64 {
 	digest := xxhash.New()
@@ -78,7 +82,7 @@ func openObject(buffer []byte, name string, data []byte, keys Keys) ([]byte, err
 		}
 	case len(keys) > 0: // Anyone who can write to the store could have made it.
 		return nil, base.Errorf(base.CodePermissionDenied,
-			"object %s is not encrypted, so no key authenticates it; to accept it, omit the key file", name)
+			"object %s is %w, so no key authenticates it; to accept it, omit the key file", name, errNotEncrypted)
 	}
 	if length, err := s2.DecodedLen(body); err != nil || length > maxContentBytes {
 		return nil, newDamageError(name, "its length is invalid")

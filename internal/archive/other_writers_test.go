@@ -16,6 +16,7 @@ import (
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -186,4 +187,27 @@ func TestPartitionedLeaderMarksNoLaterTime(t *testing.T) {
 	reader, err := s.openReader()
 	require.NoError(t, err)
 	assert.False(t, reader.GetLatestMarkTime(instanceName).After(partitionedAt))
+}
+
+func TestSoleNodeReportsAnotherStoreAcrossRestarts(t *testing.T) {
+	s := newTestService(t, 1)
+	waitUntilRecordIsSaved := func() (path string) {
+		s.waitUntil("the node has saved the name of its record", func() bool {
+			paths, _ := filepath.Glob(filepath.Join(s.configs[0].DataDirectory, "*", membership.ArchiveRecordFileName)) // The pattern is valid.
+			path = strings.Join(paths, "")
+			return path != ""
+		})
+		return path
+	}
+	s.startNodes()
+	path := waitUntilRecordIsSaved()
+	s.configs[0].Archive = &callkernel.ArchiveConfig{Directory: t.TempDir(), Interval: s.config.Interval}
+	for range 2 {
+		s.stopNodes()
+		s.startNodes()
+		s.waitForProblem("delete " + path)
+	}
+	require.NoError(t, os.Remove(path))
+	waitUntilRecordIsSaved()
+	s.waitUntil("the problem has ended", func() bool { return s.getStats().Problem == "" })
 }

@@ -61,7 +61,7 @@ func (r *Reader) PlanRestore(ctx context.Context, target Target) (*Plan, error) 
 func (r *Reader) planWithDiscontinuities(
 	ctx context.Context, c instanceClient, target Target, discontinuities map[history][]discontinuity,
 ) (*Plan, error) {
-	bases, err := c.listBases(ctx)
+	bases, err := c.listRetainedBases(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +90,25 @@ func (r *Reader) planWithDiscontinuities(
 		plan.Warning, err = errors.Unwrap(err).Error(), nil
 	}
 	return plan, err
+}
+
+// listRetainedBases omits the leading bases whose pages and first segment the retention has deleted. A write that was delayed can
+// bring the manifest of such a base back, until the next pruning.
+func (c instanceClient) listRetainedBases(ctx context.Context) ([]baseName, error) {
+	bases, err := c.listBases(ctx)
+	for ; err == nil && len(bases) > 1; bases = bases[1:] {
+		var parts []Object
+		if parts, err = c.listPage(ctx, c.formatCopyPrefix(bases[0]), "", 1); len(parts) > 0 {
+			break
+		}
+		for first, listErr := range c.listSegments(ctx, bases[0].history, bases[0].start) {
+			if listErr != nil || first.after <= bases[0].start {
+				return bases, listErr
+			}
+			break
+		}
+	}
+	return bases, err
 }
 
 // planFromBase fails with CodeCorrupt if the manifest of b is damaged, or the segments of its period are missing.

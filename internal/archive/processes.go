@@ -12,7 +12,8 @@ import (
 )
 
 // An empty store looks like a new archive, also if it is the mount point of a missing volume. So each process stores a record, tells
-// the other nodes of its service, and checks that its own store has theirs.
+// the other nodes of its service, and checks that its own store has theirs. A node without such peers checks for the record of its
+// previous process.
 
 const (
 	// processCheckIntervalCount is the number of Limits.Interval between two checks.
@@ -30,6 +31,14 @@ type Process struct {
 	ID   uint64
 }
 
+// RecordFile keeps the name of the record of a node's latest process.
+type RecordFile struct {
+	Path string
+	// Load returns "" if the file is missing or unreadable.
+	Load func() (recordName string)
+	Save func(recordName string) error
+}
+
 func formatRecordName(servicePrefix string, process Process) string {
 	return fmt.Sprintf("%s%s%s-%016x", servicePrefix, processesDirectory, process.Node, process.ID)
 }
@@ -43,6 +52,9 @@ type processMonitor struct {
 	// refreshAt is the monotonic time at which the record is due.
 	refreshAt  time.Duration
 	missCounts map[Process]int
+	// isRecordSaved says that Options.RecordFile names the record of this process. Until then, lacksPreviousRecord says that the store has
+	// neither the record that it names nor one of another node.
+	isRecordSaved, lacksPreviousRecord bool
 }
 
 func (a *Archiver) runProcessMonitor() {
@@ -82,8 +94,12 @@ func (m *processMonitor) checkRecords(servicePrefix string) error {
 			m.options.Notify()
 		}
 	}
+	if !m.isRecordSaved {
+		// After an error, such as a full disk, the next check repeats it.
+		_ = m.fileSlot.runWithSlot(m.lifetime, func() error { return m.checkPreviousRecord(servicePrefix, storedAt, len(expected) > 0) })
+	}
 	for _, name := range slices.Sorted(maps.Keys(storedAt)) {
-		if isStored && ownStoredAt.Sub(storedAt[name]) > recordRetention {
+		if m.isRecordSaved && isStored && ownStoredAt.Sub(storedAt[name]) > recordRetention {
 			if err := m.client.deleteObject(m.lifetime, name); err != nil {
 				return err
 			}
@@ -92,7 +108,28 @@ func (m *processMonitor) checkRecords(servicePrefix string) error {
 	return nil
 }
 
+// checkPreviousRecord saves the name of this process's record, unless the store seems not to be that of the previous process. Other nodes
+// can have deleted that one's record.
+func (m *processMonitor) checkPreviousRecord(servicePrefix string, storedAt map[string]time.Time, hasPeers bool) error {
+	previous, ownName := m.options.RecordFile.Load(), m.formatOwnRecordName(servicePrefix)
+	getNodePrefix := func(name string) string { return name[:strings.LastIndexByte(name, '-')+1] }
+	m.lacksPreviousRecord = !hasPeers && strings.HasPrefix(previous, servicePrefix)
+	for name := range storedAt {
+		m.lacksPreviousRecord = m.lacksPreviousRecord && name != previous && getNodePrefix(name) == getNodePrefix(ownName)
+	}
+	if m.lacksPreviousRecord {
+		return nil
+	}
+	err := m.options.RecordFile.Save(ownName)
+	m.isRecordSaved = err == nil
+	return err
+}
+
 func (m *processMonitor) explainMissingRecords() error {
+	if m.lacksPreviousRecord {
+		return fmt.Errorf("the archive of node %s lacks the objects that it has stored before its restart. Mount the archive's volume and restart "+
+			"the node, or if the archive was replaced on purpose, delete %s", m.options.Node, m.options.RecordFile.Path)
+	}
 	var nodes []string
 	for process, count := range m.missCounts {
 		if count > toleratedMissCount {

@@ -113,6 +113,11 @@ func (r *Reader) GetServiceID() string { return r.options.ServiceID }
 // the first seconds of an archive, it fails: the instances that have objects may not be all.
 func (r *Reader) ListInstances() ([]string, error) {
 	if count := len(r.marks); count > 0 && len(r.marks[count-1].instances) > 0 {
+		for _, instance := range r.marks[count-1].instances { // The names become those of files.
+			if err := base.ValidateName("instance", instance); err != nil {
+				return nil, base.Errorf(base.CodeCorrupt, "the archive is damaged: a mark lists an invalid name: %w", err)
+			}
+		}
 		return r.marks[count-1].instances, nil
 	}
 	cause := cmp.Or(r.markErr, error(base.Errorf(base.CodeCorrupt, "no node has stored a mark")))

@@ -96,7 +96,7 @@ func openFixture(t *testing.T, version int, name string) (s *testService, times 
 		times = append(times, at)
 	}
 	require.Len(t, times, fixtureRowCount)
-	if name == "encrypted" {
+	if name != "plain" {
 		s.config.KeyFile = writeKeyFile(t, fixtureKey)
 	}
 	return s, times
@@ -118,6 +118,17 @@ func TestFixtureOfEveryVersionIsRestored(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Three nodes of release 6209476b have written this encrypted fixture. The instance moves after rows 1 and 3, and is forced after row 4.
+func TestArchiveOfRelease6209476bIsRestoredWhole(t *testing.T) {
+	s, times := openFixture(t, 1, "6209476b")
+	for index, at := range times {
+		s.requireRowCount(index+1, at)
+	}
+	s.requireRowCount(fixtureRowCount, time.Time{})
+	s.requirePeriodsAreRestorable()
+	assert.Len(t, s.buildInventory().Periods, 2)
 }
 
 // Whichever object is damaged or missing, a restore returns the right rows or an error, and the inventory reports it.

@@ -86,5 +86,8 @@ func (c instanceClient) deleteHistories(ctx context.Context) error {
 	if err := c.deleteDiscontinuitiesBefore(ctx, end); err != nil {
 		return err
 	}
-	return c.deleteDataBefore(ctx, c.prefix, end)
+	if err := c.deleteDataBefore(ctx, c.prefix, end); err != nil {
+		return err
+	}
+	return c.deleteLeftovers(ctx, c.prefix)
 }

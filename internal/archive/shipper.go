@@ -69,7 +69,8 @@ type Shipper struct {
 	isRefused   bool
 	otherWriter writerObservation
 	// maintenanceAt is the monotonic time of the next runMaintenance.
-	maintenanceAt time.Duration
+	maintenanceAt    time.Duration
+	maintenanceCount int
 
 	// Archiver.mutex guards the remaining fields.
 	state *instanceState

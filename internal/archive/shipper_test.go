@@ -24,27 +24,26 @@ func TestEachCommitCanBeRestoredAcrossMoves(t *testing.T) {
 	s := newTestService(t, 3)
 	s.startNodes()
 	s.waitUntilArchived()
-	timesByRowCount := map[int]time.Time{}
+	firstBases := s.listFiles("bases") // A move during the first base can have left two.
+	var times []time.Time
 	for range 3 {
-		for range 3 {
-			at := s.insertArchivedRow(5000)
-			timesByRowCount[s.rowCount] = at
+		for range 4 {
+			times = append(times, s.insertRow(5000))
 		}
-		s.insertRow(5000)
 		node, _ := s.waitForRunner()
 		require.NoError(t, node.ShutdownForRestart(s.ctx))
 		s.startNodes()
 	}
 	s.execute(`DELETE FROM rows`)
 	s.waitUntilArchived()
-	for rowCount, at := range timesByRowCount {
-		s.requireRowCount(rowCount, at)
+	for index, at := range times {
+		s.requireRowCount(index+1, at)
 	}
 	s.requireRowCount(0, time.Time{})
 	inventory := s.buildInventory()
 	assert.Empty(t, inventory.Problems)
 	assert.Len(t, inventory.Periods, 1)
-	assert.LessOrEqual(t, len(s.listFiles("bases")), 2, "a successor continues the chain, unless the first base is still being written")
+	assert.Equal(t, firstBases, s.listFiles("bases"), "a successor continues the chain")
 }
 
 func TestShutdownArchivesTheLastCommits(t *testing.T) {
@@ -82,19 +81,27 @@ func TestFailingStoreDelaysNoCommitAndLeavesNoGap(t *testing.T) {
 	s := newTestService(t, 3)
 	s.startNodes()
 	s.waitUntilArchived()
+	node, _ := s.waitForRunner()
+	takeoverCount := node.GetStats().Takeovers
 	s.store.isFull.Store(true)
-	s.insertRow(10)
+	first := s.insertRow(10)
 	s.waitUntil("the failure is reported", func() bool { return strings.Contains(s.getStats().Problem, errStoreIsFull.Error()) })
 	s.waitUntil("the lag grows", func() bool { return s.getStats().Lag > 100*time.Millisecond })
-	node, _ := s.waitForRunner()
+	minLag := time.Since(first)
+	lag := s.getStats().Lag
+	if runner, _ := s.waitForRunner(); runner == node && node.GetStats().Takeovers == takeoverCount { // A successor learns of the commit later.
+		assert.GreaterOrEqual(t, lag, minLag)
+	}
 	require.NoError(t, node.ShutdownForRestart(s.ctx))
 	s.startNodes()
 	s.store.isBlocked.Store(true)
-	s.insertRow(10)
+	second := s.insertRow(10)
 
 	s.store.isFull.Store(false)
 	s.store.isBlocked.Store(false)
 	s.waitUntilArchived()
+	s.requireRowCount(1, first)
+	s.requireRowCount(2, second)
 	s.requireRowCount(2, time.Time{})
 	s.waitUntil("the problem has ended", func() bool { return s.getStats().Problem == "" })
 	assert.Zero(t, s.getStats().Gaps)
@@ -283,7 +290,7 @@ func TestForcedReplicaBeginsAnotherHistory(t *testing.T) {
 	s := newTestService(t, 3)
 	s.startNodes()
 	s.waitUntilArchived()
-	before := s.insertArchivedRow(10)
+	before := s.insertRow(10)
 	s.insertArchivedRow(10)
 	survivor, _ := s.waitForRunner()
 	index := slices.Index(s.nodes, survivor)

@@ -26,3 +26,9 @@ func TestInstanceThatAnotherNodeListsIsNotDeleted(t *testing.T) {
 	require.Equal(t, 1, countBasesAfterDeletion("payments-1", "payments-2"))
 	require.Zero(t, countBasesAfterDeletion("payments-1"))
 }
+
+func TestInvalidInstanceNameInMarkIsRefused(t *testing.T) {
+	reader := Reader{marks: []nodeMarks{{instances: []string{"payments-1", "../payments-2"}}}}
+	_, err := reader.ListInstances()
+	require.ErrorContains(t, err, "invalid name")
+}

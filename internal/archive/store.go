@@ -40,6 +40,8 @@ const (
 	requestTimeout            = 15 * time.Second
 	minTransferBytesPerSecond = 128 << 10
 	downloadTimeout           = 2 * time.Minute
+	// sweepTimeout bounds the reading of all directories of an instance.
+	sweepTimeout = 10 * time.Minute
 )
 
 // client adds the encoding of objects and timeouts to a Store.
@@ -108,6 +110,15 @@ func (c *client) getObject(ctx context.Context, name string, buffer []byte) ([]b
 
 func (c *client) deleteObject(ctx context.Context, name string) error {
 	return c.runRequest(ctx, "delete", name, requestTimeout, func(ctx context.Context) error { return c.store.Delete(ctx, name) })
+}
+
+// deleteLeftovers deletes what the interrupted writes to a directory have left below prefix. A bucket has no such data.
+func (c *client) deleteLeftovers(ctx context.Context, prefix string) error {
+	directory, isDirectory := c.store.(interruptibleStore)
+	if !isDirectory {
+		return nil
+	}
+	return c.runRequest(ctx, "search", prefix, sweepTimeout, func(ctx context.Context) error { return directory.deleteLeftovers(ctx, prefix) })
 }
 
 func (c *client) listPage(ctx context.Context, prefix, startAfter string, limit int) (page []Object, err error) {

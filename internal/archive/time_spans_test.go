@@ -176,3 +176,22 @@ func TestPeriodWithoutArchiveIsAGap(t *testing.T) {
 		assert.False(t, period.From.Before(during) && period.Until.After(during), "%+v", period)
 	}
 }
+
+func TestClockStepThatAnotherProcessArchivesHidesNoState(t *testing.T) {
+	s := newTestService(t, 1)
+	setOffset := s.installSteppedClock()
+	s.startNodes()
+	s.waitUntilArchived()
+	s.store.isFull.Store(true)
+	s.insertRow(10)
+	setOffset(time.Hour)
+	during := s.insertRow(10)
+	setOffset(0)
+	after := s.insertRow(10)
+	s.stopNodes()
+	s.store.isFull.Store(false)
+	s.startNodes()
+	s.waitUntilArchived()
+	s.requireRefusal(during, "clock was stepped")
+	s.requireRowCount(3, after)
+}

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/gulmarfreight/callkernel/internal/archive"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/membership"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 )
 
@@ -25,9 +27,22 @@ func (n *Node) startArchiver() {
 	n.archiver = archive.NewArchiver(archive.Options{
 		Store: options.Archive.Store, KeyFile: options.Archive.KeyFile, Node: options.Self.Name, Service: options.Self.Service,
 		ProcessID: n.processID, GetServiceID: n.getArchivedServiceID, ListOtherProcesses: n.listArchivingProcesses, Notify: n.signal.Notify,
+		RecordFile:    n.buildRecordFile(),
 		ListInstances: func() []string { return options.GetDirectory().ListServiceNames(options.Self.Service) },
 		Scheduler:     n.scheduler, Random: n.newRandom(), Logger: n.logger, Limits: options.Limits.Archive,
 	})
+}
+
+func (n *Node) buildRecordFile() archive.RecordFile {
+	files, directory := n.options.Environment.FileSystem, n.getReplicaDirectory()
+	return archive.RecordFile{
+		Path: filepath.Join(directory, membership.ArchiveRecordFileName),
+		Load: func() string {
+			name, _ := membership.LoadArchiveRecord(files, directory) // It is empty after an error.
+			return name
+		},
+		Save: func(name string) error { return membership.SaveArchiveRecord(files, directory, name) },
+	}
 }
 
 // getArchivedServiceID implements archive.Options.GetServiceID. It takes the mutex.

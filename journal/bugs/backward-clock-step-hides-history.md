@@ -9,5 +9,8 @@
 **Fix.** The reader first selects the span between two discontinuities that has the time, and then the last of the leading bases. In an archive without
 discontinuities, it refuses a time for which the bases or the next 200 segments are out of order. See [the decision](../archive-proofs.md).
 
+The retention had the same mistake: it took such a base for expired, and could delete the states before it up to a day early. It now counts a base as no older than
+the discontinuities before it.
+
 **Test.** `TestCorrectedClockStepHidesNoState`, `TestTimeThatAClockHasShownTwiceIsRefused`, the scenario `archive`, and the case
 `archive/backward-clock-step-hides-history`.

@@ -11,6 +11,9 @@ lacked that node's commits.
 objects of the responding nodes. Three consecutive misses are a problem of every instance that it runs. The nodes keep writing. A follower with a wrong store is
 found before it leads. See [the decision](../archive-proofs.md).
 
+A node without such peers keeps the name of its latest object on its own disk. If its store lacks that after a restart, it reports a problem until it restarts
+with the right store, or an operator deletes that file (`TestSoleNodeReportsAnotherStoreAcrossRestarts`).
+
 **Cost.** One listing per node in 10 s, and one write in 10 minutes.
 
 **Test.** `TestNodeWithAnotherStoreIsAProblem`, and the case `archive/unmounted-archive-reported-healthy`.
