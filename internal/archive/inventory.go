@@ -180,7 +180,8 @@ func (s *inventoryBuilder) checkEnds(first baseName, bases []baseName, runs []se
 		}
 	}
 	for _, b := range bases {
-		checkRange(b.start, b.end, fmt.Sprintf("the base copy of history %d from %s lacks the commits of its period", b.history.ordinal, formatWallTime(b.time)))
+		checkRange(b.start, b.end,
+			fmt.Sprintf("the base copy of history %d from %s lacks the commits of its period", b.history.ordinal, formatWallTime(b.time)))
 	}
 	var indexes []uint64
 	for _, node := range s.reader.marks {

@@ -17,7 +17,7 @@ func TestRotatedKeyRestoresIdleInstanceWithoutRestart(t *testing.T) {
 	nodeKeyFile := writeKeyFile(t, fixtureKey)
 	s.config.KeyFile = nodeKeyFile
 	s.startNodes()
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	require.NoError(t, os.Rename(writeKeyFile(t, newKey+"\n"+fixtureKey), nodeKeyFile))
 
 	s.config.KeyFile = writeKeyFile(t, newKey) // Only the restores read this field from now on.
@@ -28,6 +28,6 @@ func TestRotatedKeyRestoresIdleInstanceWithoutRestart(t *testing.T) {
 
 	require.NoError(t, os.Rename(writeKeyFile(t, "not a key"), nodeKeyFile))
 	s.waitForProblem("still encrypts the archive with its previous key")
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	s.requireRowCount(2, time.Time{})
 }

@@ -15,8 +15,8 @@ func TestIdleTimeBeforeLostDiskStaysRestorable(t *testing.T) {
 	s.configs[0].Development = false
 	s.startNodes()
 	kerneltest.InitService(s.ctx, t, s.nodes[0], s.configs[0].Directory)
-	s.insertArchivedRow(10)
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
+	s.insertArchivedRow()
 	s.stopNodes()
 	reader, err := s.openReader()
 	require.NoError(t, err)

@@ -46,7 +46,7 @@ func (s liveWriterStore) List(ctx context.Context, prefix, startAfter string, li
 func TestOtherDeploymentBeginsNoHistoryBesideLiveWriter(t *testing.T) {
 	production := newTestService(t, 1)
 	production.startNodes()
-	production.insertArchivedRow(10)
+	production.insertArchivedRow()
 
 	drill := *production
 	drill.nodes, drill.configs = make([]*callkernel.Node, 1), slices.Clone(production.configs)
@@ -68,14 +68,14 @@ func TestReplacedNodeDoesNotDisplaceItsSuccessor(t *testing.T) {
 	s.startNodes()
 	kerneltest.InitService(s.ctx, t, s.nodes[0], s.configs[0].Directory)
 	s.insertRow(10)
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	s.stopNodes()
 	replacedDirectory := s.configs[0].DataDirectory
 	s.configs[0].DataDirectory = t.TempDir()
 	s.startNodes()
 	_, err := s.nodes[0].CreateSuccessor(s.ctx, instanceName, callkernel.SuccessorOptions{})
 	require.NoError(t, err)
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	s.stopNodes()
 
 	s.configs[0].DataDirectory = replacedDirectory
@@ -99,7 +99,7 @@ func TestEmptiedArchiveContinuesAboveTheMarkedHistories(t *testing.T) {
 	for range 2 { // The second, empty disk begins history 2.
 		s.configs[0].DataDirectory = t.TempDir()
 		s.startNodes()
-		s.insertArchivedRow(10)
+		s.insertArchivedRow()
 		s.stopNodes()
 	}
 	markPath := s.listFiles("nodes")[0]
@@ -134,7 +134,7 @@ func TestFailureOfMarksIsAProblem(t *testing.T) {
 func TestNodeWithAnotherStoreIsAProblem(t *testing.T) {
 	s := newTestService(t, 3)
 	s.startNodes()
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	leader, _ := s.waitForRunner()
 	index := (slices.Index(s.nodes, leader) + 1) % len(s.nodes)
 	restartWith := func(config *callkernel.ArchiveConfig) {
@@ -174,7 +174,7 @@ func TestPartitionedLeaderMarksNoLaterTime(t *testing.T) {
 	var isDropping atomic.Bool
 	s.environment.WrapNetwork = func(network base.Network) base.Network { return droppingNetwork{network, &isDropping} }
 	s.startNodes()
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	isDropping.Store(true)
 	partitionedAt := time.Now()
 	s.waitUntil("no node leads", func() bool {

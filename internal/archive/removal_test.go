@@ -14,7 +14,7 @@ func TestRemovedInstanceIsDeletedAfterRetention(t *testing.T) {
 	s := newTestService(t, 1)
 	s.config.Retention = 400 * time.Millisecond
 	s.startNodes()
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	s.stopNodes()
 	services, err := filepath.Glob(filepath.Join(s.directory, "payments", "*"))
 	require.NoError(t, err)

@@ -170,8 +170,8 @@ func (s *testService) insertRow(bodyBytes int) time.Time {
 }
 
 // insertArchivedRow is insertRow with a time at which the archive has the row, and the instance is idle.
-func (s *testService) insertArchivedRow(bodyBytes int) time.Time {
-	s.insertRow(bodyBytes)
+func (s *testService) insertArchivedRow() time.Time {
+	s.insertRow(10)
 	s.waitUntilArchived()
 	return time.Now()
 }

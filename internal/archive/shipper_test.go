@@ -291,7 +291,7 @@ func TestForcedReplicaBeginsAnotherHistory(t *testing.T) {
 	s.startNodes()
 	s.waitUntilArchived()
 	before := s.insertRow(10)
-	s.insertArchivedRow(10)
+	s.insertArchivedRow()
 	survivor, _ := s.waitForRunner()
 	index := slices.Index(s.nodes, survivor)
 	s.stopNodes()
