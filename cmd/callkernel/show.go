@@ -21,9 +21,10 @@ func newCallsShowCommand(c *cli) *cobra.Command {
 		Long: `Show a call as caller and callee see it, with its timeline, what it waits for, and what a cancel would do. The command follows
 the call to instances that are not selected.
 
-The diagnosis covers the call's descendants. A failed or cancelled call is "without an effect" only if its run is still stored and
-none of its children is done. Otherwise the diagnosis says whether each was undone, or names the hook or compensation that is still
-open, also at another instance. For outside work, it names the Do steps that have started, and whether an OnAbort hook exists.
+The diagnosis covers the call's descendants, and for a refused re-drive the call that it was to repeat. It says whether each done
+child was undone, or names the hook or compensation that is still open, also at another instance. It names the Do steps that have
+started without a permanent error, and says whether OnAbort has undone them. A call is "without an effect" only if no long handler
+has started. Of a long handler, the kernel knows only that "no step has left an effect".
 
 The timeline has the latest 200 steps, up to 100 children per run, and the calls of OnCompensate and OnAbort. A finished call keeps
 only its children and compensations, but a failed run also has its steps for a re-drive, and a cancelled one its last 20 Do steps.

@@ -39,6 +39,8 @@ type Trace struct {
 	isCalleeUnknown bool
 	// isRunDeleted says that the call has had an attempt, of which the callee has no record any more.
 	isRunDeleted bool
+	// redriven is the call that a failed or cancelled re-drive was to repeat, if its handler has not started. Its effects may stand.
+	redriven *Trace
 	// submittedCallErr says why a call that OnAbort has submitted may be missing from Compensations.
 	submittedCallErr error
 }
@@ -122,6 +124,9 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 	trace.Compensations = traceCalls(t.addRedrives(ctx, compensations))
 	record := cmp.Or(trace.Caller, trace.Callee)
 	trace.CallID, trace.Method, trace.State = record.CallID, record.Method, record.State
+	if trace.isUnstartedRedrive() && trace.State.IsFinal() {
+		trace.redriven = t.traceRedrivenCall(ctx, trace.Caller)
+	}
 	trace.Diagnosis = trace.diagnoseCall()
 	if call := trace.Caller; trace.Callee == nil && call.State == base.StatePending && call.Kind == KindCall && !trace.isCalleeUnknown {
 		if clause := t.describeCalleeDelay(ctx, call); clause != "" {
@@ -129,6 +134,24 @@ func (t *tracer) completeTrace(ctx context.Context, trace *Trace) *Trace {
 		}
 	}
 	return trace
+}
+
+func (t *Trace) isUnstartedRedrive() bool {
+	return t.Caller != nil && !t.Caller.Redrives.IsZero() && t.Caller.Attempt == 0 && (t.Callee == nil || t.Callee.Attempt == 0) &&
+		t.State != base.StateDone
+}
+
+// traceRedrivenCall returns the trace of the call that redrive repeats, or nil if that is not found.
+func (t *tracer) traceRedrivenCall(ctx context.Context, redrive *Record) *Trace {
+	caller, hasCaller := t.fleet.GetTarget(redrive.Instance)
+	if !hasCaller || t.lookupCount.Add(1) > maxTraceLookups {
+		return nil
+	}
+	call, err := caller.Inspector.FindRecord(ctx, Lookup{CallID: redrive.Redrives})
+	if err != nil {
+		return nil
+	}
+	return t.traceFromCall(ctx, &call)
 }
 
 // addRedrives returns each of calls once, followed by those of its re-drives that are found.

@@ -24,6 +24,7 @@ func (m *Machine) NotePermanentError(a *Attempt) {
 func (m *Machine) beginRecordingStarts(r *run) {
 	m.convertInterruptedSteps(r)
 	r.RecordsStarts = m.hasFormat(record.Format9)
+	r.IsTransactional = r.RecordsStarts && r.task.method.policy.IsTransactional && !r.HasSteps
 }
 
 // convertInterruptedSteps stores a StartedStep for each Do that release 6209476b has noted only in the open run r, which is under edit.

@@ -17,8 +17,17 @@ function showDialog(title, content, ...buttons) {
 
 const showOutcome = (title, { tone, content }) => showDialog(title, createBanner("outcome", tone, content), createCloseButton("Close"));
 
+// Replaces the outcome of change for as long as the dialog shows it. That moves neither the focus nor the scroll position.
+async function followOutcome(change, outcome) {
+  while (outcome.refresh) {
+    outcome = await outcome.refresh();
+    if (!dialog.open || shownChange !== change) return;
+    updateContent(dialog.querySelector("div"), [createBanner("outcome", outcome.tone, outcome.content)]);
+  }
+}
+
 // Shows the consequences of a change, makes it once the operator confirms, and shows the outcome.
-// apply resolves to {tone, content}.
+// apply resolves to {tone, content}. An outcome that can still change also has refresh, which resolves to the next one.
 export function confirmChange(change) {
   const { title, consequences, confirmLabel, apply } = (shownChange = change);
   const applyChange = async ({ detail: clickCount }) => {
@@ -32,6 +41,7 @@ export function confirmChange(change) {
     while (dialog.open && shownChange !== change) await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
     shownChange = change;
     showOutcome(title, outcome);
+    await followOutcome(change, outcome);
   };
   showDialog(title, createElement("ul", {}, consequences.map((text) => createElement("li", {}, text))),
     createCloseButton("Back"), createButton(confirmLabel, applyChange, "bad"));

@@ -1,12 +1,14 @@
 import { sendRequest } from "./api.js";
 import { confirmChange } from "./dialog.js";
 import { createElement, requestRedraw } from "./dom.js";
-import { createButton, createCallLink, createText } from "./elements.js";
-import { formatQuantity } from "./format.js";
+import { createButton, createCallLink, createNote, createText } from "./elements.js";
+import { formatError, formatQuantity } from "./format.js";
 
 const maxCodeButtons = 4;
 const maxListedIds = 5;
 const maxRequestCalls = 500;
+const maxRefreshedCalls = 25;
+const refreshDelayMs = 500;
 
 // In the order in which the result lists them.
 const outcomeTexts = {
@@ -108,16 +110,41 @@ async function redriveOnInstance([instance, calls]) {
   return results;
 }
 
+// A callee can refuse a new call until its handler starts.
+const isUndecided = (result) => result.new_call_id && !result.isDecided;
+
+// Returns result with the decision of the callee, if that is known.
+async function refreshResult(result) {
+  const trace = await sendRequest(`calls/${encodeURIComponent(result.new_call_id)}`).catch(() => undefined);
+  const call = trace?.caller;
+  if (!call?.attempt && !call?.finished_at) return result;
+  const isRefused = !call.attempt && call.state === "failed";
+  return { ...result, isDecided: true, ...(isRefused && { outcome: "refused", reason: formatError(call.error) }) };
+}
+
+// Asks about the undecided results that have waited longest.
+async function refreshResults(results) {
+  await new Promise((resolve) => setTimeout(resolve, refreshDelayMs));
+  const selected = new Set(results.filter(isUndecided).sort((a, b) => (a.refreshCount ?? 0) - (b.refreshCount ?? 0)).slice(0, maxRefreshedCalls));
+  return describeResults(await Promise.all(results.map((result) =>
+    (selected.has(result) ? refreshResult({ ...result, refreshCount: (result.refreshCount ?? 0) + 1 }) : result))));
+}
+
 // The counts come first, and then the calls that need attention.
 function describeResults(results) {
   const resultsByOutcome = Object.groupBy(results, ({ outcome }) => (outcome in outcomeTexts ? outcome : "unknown"));
   const groups = Object.entries(outcomeTexts).map(([outcome, texts]) => ({ ...texts, results: resultsByOutcome[outcome] })).filter((group) => group.results);
+  const undecidedCount = results.filter(isUndecided).length;
+  const needsAttention = resultsByOutcome.refused || resultsByOutcome.unknown;
   return {
-    tone: results.every((result) => result.new_call_id) ? "good" : "warning",
+    tone: needsAttention ? "warning" : undecidedCount > 0 ? "" : "good",
     content: [
       createElement("strong", {}, groups.toReversed().map((group) => `${group.results.length} ${group.total}`).join(", ")),
+      undecidedCount > 0 && createNote(`Not started yet, so that a callee can still refuse: ${formatQuantity(undecidedCount, "call")}.`),
       createElement("ul", {}, groups.map((group) => group.results.map(({ call_id, new_call_id, reason }) =>
-        createElement("li", {}, createCallLink(call_id), group.line, createCallLink(new_call_id), createText(reason))))),
+        createElement("li", {}, createCallLink(call_id), group.line, createText(reason),
+          reason && new_call_id && " The new call is ", createCallLink(new_call_id))))),
     ],
+    refresh: undecidedCount > 0 && (() => refreshResults(results)),
   };
 }
