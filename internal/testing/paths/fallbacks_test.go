@@ -110,13 +110,16 @@ func (i *interpreter) executePlainOutage(ctx context.Context, current node) erro
 	return err
 }
 
+// invisibleSuffix ends the name of the fallback of an invisibleFallbackNode.
+const invisibleSuffix = ".second.invisible"
+
 func (i *interpreter) executeInvisibleFallback(ctx context.Context, current node) {
 	first := node{Kind: plainOutageNode, Name: current.Name + ".first", OutageCount: current.OutageCount, Variant: current.Variant}
 	if current.Variant == 2 {
 		first = node{Kind: valueNode, Name: first.Name, OutageCount: current.OutageCount * math.MaxInt16}
 	}
 	if i.executeNode(ctx, first) != nil && ctx.Err() == nil {
-		i.trial.externalEffects[current.Name+".second"] = 1
+		i.trial.externalEffects[current.Name+invisibleSuffix] = 1
 	}
 }
 

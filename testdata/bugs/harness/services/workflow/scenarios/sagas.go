@@ -11,15 +11,17 @@ import (
 )
 
 var (
-	Hold     = newMethod("payments", "hold")
-	Release  = newMethod("payments", "release")
-	Charge   = newMethod("payments", "charge")
-	Insure   = newMethod("payments", "insure")
-	Invoice  = newMethod("payments", "invoice")
-	Alert    = newMethod("payments", "alert")
-	Pay      = newMethod("booking", "pay")
-	Approve  = newMethod("payments", "approve")
-	Approval = ck.NewSignal[string]("approval")
+	Hold    = newMethod("payments", "hold")
+	Release = newMethod("payments", "release")
+	Charge  = newMethod("payments", "charge")
+	Insure  = newMethod("payments", "insure")
+	Invoice = newMethod("payments", "invoice")
+	Alert   = newMethod("payments", "alert")
+	Pay     = newMethod("booking", "pay")
+	Approve = newMethod("payments", "approve")
+	// PayByCard has an empty OnAbort hook, which declares its Do repeatable.
+	PayByCard = newMethod("booking", "pay-by-card")
+	Approval  = ck.NewSignal[string]("approval")
 
 	errOutage = ck.NewError("provider_down", "the provider is down")
 )
@@ -130,7 +132,7 @@ func runBooking(ctx context.Context, run *ck.Run, request Request) error {
 		}
 		return err
 	case "timed-child":
-		_, err := Pay.RunChild(ctx, run, "pay", request, ck.WithTimeout(2*time.Second))
+		_, err := PayByCard.RunChild(ctx, run, "pay", request, ck.WithTimeout(2*time.Second))
 		return err
 	case "concurrent":
 		if _, err := Hold.RunChild(ctx, run, "hold", request); err != nil {
@@ -175,10 +177,11 @@ func registerHandlers(k *ck.Kernel) {
 	Book.Handle(k, func(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
 		return commitEffect(request, "booked"), runBooking(ctx, run, request)
 	})
+	PayByCard.Handle(k, func(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
+		return commitEffect(request, "paid"), payWithDeclaredAlert(ctx, run, request)
+	})
+	PayByCard.OnAbort(k, func(context.Context, *ck.AbortedRun, Request) (ck.TxFunc, error) { return nil, nil })
 	Pay.Handle(k, func(ctx context.Context, run *ck.Run, request Request) (ck.CommitFunc[string], error) {
-		if request.Detail == "timed-child" {
-			return commitEffect(request, "paid"), payWithDeclaredAlert(ctx, run, request)
-		}
 		if request.Detail == "concurrent" {
 			_, err := Charge.RunChild(ctx, run, "charge", request)
 			if err == nil {
