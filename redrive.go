@@ -114,8 +114,10 @@ type RedriveOptions struct {
 //
 //   - The new run inherits [Run.DisableCancel] with the steps, unless a hook has undone work of the failed run.
 //   - A done child returns its result whatever the new request is, and an open detached one continues.
-//   - A failed or cancelled child counts as an effect if it had completed a Do or a child. Calling another method in its place then
-//     suspends the run, and a routing key of another instance is refused.
+//   - A Do counts as an effect from its start, unless it has returned a permanent error. So does a long handler without steps.
+//   - A failed or cancelled child counts as an effect if its run had one, or made a call outside steps. Calling another method in its
+//     place then suspends the run, and a routing key of another instance is refused. Before it is refused because of such a child,
+//     the re-drive waits until the callee reports whether the child's hooks have undone it.
 //   - If the handler went on to an effect without the result of such a child, the child keeps its outcome and its id until a wait
 //     re-drives it. A signal, a read of its status or a later call with its ordering key re-drives it only if the failure of its
 //     parent had cancelled it. It keeps its outcome if the application has tried to cancel it, or reads its status before the last
@@ -134,6 +136,11 @@ type RedriveOptions struct {
 //     too.
 //   - A compensation has failed, was cancelled or has expired.
 //   - A child that has to be re-driven had started at a callee of wire version 2.
+//   - Such a child can have the token of a callback, and only a part of its work is known to be undone.
+//   - A short handler has replaced the long one, and an effect stands.
+//
+// If the new call would repeat a terminated child, and the failed call has another error, it fails with [ErrTerminated] instead.
+// A re-drive of the new call repeats that child.
 //
 // No call is made if an operator has resolved the call, if it is a forced re-drive that never started, or if the caller has lost
 // commits since. The same holds for a call with an OnResult hook if release b445def9 has moved the shard of the run that made it;

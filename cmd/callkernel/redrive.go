@@ -27,7 +27,8 @@ func newRedriveCommand(c *cli) *cobra.Command {
 		Long: `Retry failed calls as new calls, by id or by filter. A long handler keeps the steps and children whose effect
 still stands. A call is re-driven at most once, so the command can be repeated. A filter needs --dry-run or --yes.
 It skips a compensation that has an OnResult hook, which may have replaced it. Only an id re-drives one.
-It skips terminated calls unless it has --error-code terminated.`,
+It skips terminated calls unless it has --error-code terminated. A re-drive that would repeat a terminated child
+fails with that code first, unless the failed call had it.`,
 		Example: "  callkernel redrive 9f3c0a1b5d7e2f48-1207\n  callkernel redrive --service booking --label customer=acme --newer-than 6h --yes\n" +
 			"  callkernel redrive --method payments.charge --exclude-error-code card_declined --yes",
 		Args: flags.validateArgs,

@@ -1,0 +1,88 @@
+package workflow
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
+)
+
+// stepMap stores the steps of one run. Its other methods panic.
+type stepMap struct {
+	Storage
+
+	steps map[record.StepKey]record.Step
+}
+
+func (m stepMap) ListSteps(base.RecordID) []record.Step { return slices.Collect(maps.Values(m.steps)) }
+
+func (m stepMap) LoadStep(_ base.RecordID, key record.StepKey) (record.Step, bool) {
+	step, found := m.steps[key]
+	return step, found
+}
+
+func (m stepMap) SaveStep(_ base.RecordID, step record.Step) { m.steps[step.StepKey] = step }
+
+func newStoredSteps(steps ...record.Step) Steps {
+	stored := NewSteps(stepMap{steps: map[record.StepKey]record.Step{}}, 1)
+	for _, step := range steps {
+		stored.saveStep(step)
+	}
+	return stored
+}
+
+func newErrorStep(name string, sequence uint64) record.Step {
+	key := record.GetErrorKey(record.StepKey{Kind: record.ValueStep, Name: name})
+	return record.Step{StepKey: key, Value: []byte(`{"count":1}`), Sequence: sequence, FirstSequence: sequence, Attempt: 2}
+}
+
+// settledCalls has no unsettled compensation. Its other methods panic.
+type settledCalls struct{ Calls }
+
+func (settledCalls) FindCompensation(base.CallID) (base.CallID, base.State) {
+	return base.CallID{}, base.StateDone
+}
+
+func TestInterruptedStepsOfEarlierReleaseBecomeStartedSteps(t *testing.T) {
+	steps := newStoredSteps(record.Step{StepKey: record.StepKey{Kind: record.ValueStep, Name: "hold"}, Sequence: 1}, newErrorStep("card", 2))
+	require.True(t, steps.SaveStartedSteps([]record.OutsideStep{{Name: "hold", Attempt: 1}, {Name: "card", Attempt: 1}, {Name: "transfer", Attempt: 2}}))
+	require.Equal(t, []record.OutsideStep{{Name: "hold"}, {Name: "transfer", Attempt: 2}}, steps.ListOutsideSteps())
+}
+
+func TestRedriveOfEarlierReleaseKeepsErrorBeforeUnrecordedWork(t *testing.T) {
+	card := newErrorStep("card", 1)
+	for name, test := range map[string]struct {
+		code  base.Code
+		steps []record.Step
+	}{
+		"termination":      {base.CodeTerminated, []record.Step{card}},
+		"later step error": {base.CodeHandlerFailed, []record.Step{card, newErrorStep("transfer", 2)}},
+	} {
+		for _, recordsStarts := range []bool{false, true} {
+			failed := record.FailedRun{Error: &base.Error{Code: test.code}, RecordsStarts: recordsStarts}
+			plan, err := newStoredSteps(test.steps...).PlanReuse(settledCalls{}, failed, &record.RunRedrive{})
+			require.NoError(t, err)
+			require.Equal(t, !recordsStarts, plan.isReplayed(plan.stepsByKey[card.StepKey]), name)
+			for _, step := range test.steps[1:] {
+				require.False(t, plan.isReplayed(plan.stepsByKey[step.StepKey]), name)
+			}
+		}
+	}
+}
+
+func TestRedriveKeepsErrorBeforeFailedChildOfEarlierRelease(t *testing.T) {
+	card := newErrorStep("card", 1)
+	for _, recordsStarts := range []bool{false, true} {
+		child := &record.CallRecord{
+			ID: base.CallID{Epoch: 1, Counter: 1}, State: base.StateFailed, Attempt: 1, HasNoEffect: true, RecordsStarts: recordsStarts,
+		}
+		childStep := record.Step{StepKey: record.StepKey{Kind: record.ChildStep, Name: "account"}, Value: []byte(child.ID.String()), Sequence: 2}
+		plan := newTestPlan(record.FailedRun{RecordsStarts: true}, []record.Step{card, childStep}, map[base.CallID]*record.CallRecord{child.ID: child})
+		require.Equal(t, !recordsStarts, plan.isReplayed(plan.stepsByKey[card.StepKey]))
+		require.False(t, plan.isReplayed(plan.stepsByKey[childStep.StepKey]))
+	}
+}
