@@ -62,9 +62,10 @@ func (m *Method[Req, Resp]) Handle(
 // the state while the kernel searches for the cause of repeated crashes, or if a call that was never
 // delivered ends after a failover and its hook reads a call that is still unconfirmed. Register it
 // unconditionally: a node that runs the same executable without the hook can finish a call without it.
+// It fails for a call that package callkernelpg has made, which thus waits for a release that relays the method.
 func (m *Method[Req, Resp]) OnResult(k *Kernel, hook func(ctx context.Context, tx *Tx, result Result[Req, Resp]) error) {
 	k.responseCheckers.Store(m.String(), m)
-	m.register(k, nil, hook == nil, engine.ResultHook(m.adaptHook(hook)))
+	m.register(k, nil, hook == nil, engine.RefuseRelayedCalls(m.adaptHook(hook)))
 }
 
 // OnCompensate registers, at the caller, a transaction function that commits exactly once for each

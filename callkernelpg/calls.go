@@ -20,7 +20,7 @@ import (
 )
 
 // Label is the name of the label that has the [ID] of a relayed call, for "callkernel calls list --label".
-const Label = "postgresql"
+const Label = engine.RelayLabel
 
 // maxReadAttempts bounds the consecutive errors of Wait at a server that answers pings, unless they show an outage.
 const maxReadAttempts = 3
@@ -98,8 +98,8 @@ func codeOptions(c *binenc.Coder, call *protocol.CallRequest) {
 }
 
 // Cancel adds a cancel request to tx. If tx commits, the call either ends cancelled without an effect, or had passed its point of no return;
-// its [Result] says which. The request also applies to the re-drives of a failed call. It returns [callkernel.ErrUnknownCall] for an id
-// that tx does not see.
+// its [Result] says which. A call that the kernel has not sent about 2 seconds after the commit is never sent. The request also applies to
+// the re-drives of a failed call. It returns [callkernel.ErrUnknownCall] for an id that tx does not see.
 func Cancel(ctx context.Context, store *Store, tx Tx, id ID) error {
 	key, err := normalizeID(id)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -70,6 +72,32 @@ func TestHooksThatWaitForLockDelayNoOtherCall(t *testing.T) {
 	assert.Equal(t, blockedCount+1, f.queryInt(`SELECT count(*) FROM results`))
 }
 
+func TestOnResultLeavesRelayedCallToRelay(t *testing.T) {
+	f := newFixture(t)
+	register := f.booking.Register
+	f.booking.Start()
+	id := f.commitCall("order")
+	f.waitUntilRelayed()
+	var hasRun atomic.Bool
+	f.booking.Register = func(k *callkernel.Kernel) {
+		charge.OnResult(k, func(context.Context, *callkernel.Tx, callkernel.Result[string, int64]) error {
+			hasRun.Store(true)
+			return nil
+		})
+	}
+	f.booking.Restart()
+	f.payments.Start()
+	kerneltest.WaitUntil(t, "the hook has run or failed", func() bool {
+		return hasRun.Load() ||
+			slices.ContainsFunc(f.booking.GetStats().Methods, func(method callkernel.MethodStats) bool { return method.FailingHooks > 0 })
+	})
+	require.False(t, hasRun.Load())
+	f.booking.Register = register
+	f.booking.Restart()
+	require.NoError(t, f.waitForError(id))
+	assert.Equal(t, 1, f.queryInt(`SELECT count(*) FROM results`))
+}
+
 func TestResultThatOnResultHasConsumedIsDelivered(t *testing.T) {
 	f := newFixture(t)
 	register := f.booking.Register
@@ -77,8 +105,9 @@ func TestResultThatOnResultHasConsumedIsDelivered(t *testing.T) {
 	id, delayedID := f.commitCall("order"), f.commitCall("delayed", callkernel.WithDelay(time.Hour))
 	f.waitUntilRelayed()
 	f.booking.Register = func(k *callkernel.Kernel) {
-		charge.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, _ callkernel.Result[string, int64]) error {
-			_, err := tx.ExecContext(ctx, `INSERT INTO consumed VALUES (1)`)
+		// This is the OnResult of release 6209476b.
+		unwrapMethod(charge).RegisterResultHook(k, func(ctx context.Context, tx *engine.Tx, _ *engine.Call) error {
+			_, err := (*callkernel.Tx)(tx).ExecContext(ctx, `INSERT INTO consumed VALUES (1)`)
 			return err
 		})
 	}

@@ -21,6 +21,7 @@ const defaultConcurrencyLimit = 64
 // unless it is [callkernel.Permanent].
 //
 // The run passes [callkernel.Run.DisableCancel] before its first transaction. It does not start while PostgreSQL is known to be unreachable.
+// handler may change the role and the search path of tx.
 // options are those of [callkernel.Method.Handle], but the default of [callkernel.WithConcurrencyLimit] is 64.
 //
 // "callkernel terminate" ends a run between failed attempts, but is refused while the transaction may have committed. If the

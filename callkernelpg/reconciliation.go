@@ -119,7 +119,7 @@ func (r *reconciliation) markMissingCalls(ctx context.Context, incarnation int64
 	return err
 }
 
-// restoreResults saves the result of each call that has finished under a release with OnResult instead of Relay.
+// restoreResults saves the result of each call that has finished under OnResult of release 6209476b, instead of Relay.
 func (r *reconciliation) restoreResults(ctx context.Context) error {
 	finished, err := r.listFinishedCalls(ctx)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
+	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
 // These operations serve handlers whose effect is a commit in an outside database.
@@ -40,6 +41,26 @@ func (e *Engine) ApplyIf(ctx context.Context, check TxFunc, change func(*protoco
 		}
 		return change(machine)
 	})
+}
+
+// RelayLabel is the label of a call that was made in PostgreSQL. Its value is a UUID.
+const RelayLabel = "postgresql"
+
+const uuidLength = 36
+
+// RefuseRelayedCalls returns a result hook that runs hook, but fails for a call whose result belongs in PostgreSQL.
+func RefuseRelayedCalls(hook CallHook) ResultHook {
+	return func(ctx context.Context, tx *Tx, call *Call) error {
+		if len(call.GetOptions().Labels[RelayLabel]) == uuidLength {
+			if isAttached, err := store.NewReader(tx.engine.db).HasPostgreSQLTickets(); err != nil {
+				return err
+			} else if isAttached {
+				return base.Errorf(base.CodeUnknownMethod, "the call was made in PostgreSQL, so it waits for a release that passes %s to "+
+					"callkernelpg.Relay instead of registering OnResult", call.Method)
+			}
+		}
+		return hook(ctx, tx, call)
+	}
 }
 
 // GetIncarnation returns the incarnation of the database. tx must not be that of a View.

@@ -82,7 +82,8 @@ type CallRequest struct {
 	MayRepeat bool
 	// RequiresResultHook says that the node that submits the request has an OnResult hook for Method.
 	RequiresResultHook bool
-	// IgnoresBacklogLimit is set for a call that is already committed in an outside database, and so cannot be refused. It is not forwarded.
+	// IgnoresBacklogLimit is set for a call that is already committed in an outside database, and so cannot be refused for a full backlog,
+	// or for a known callee that the directory omits. It is not forwarded.
 	IgnoresBacklogLimit bool
 }
 
