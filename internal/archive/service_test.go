@@ -169,11 +169,10 @@ func (s *testService) insertRow(bodyBytes int) time.Time {
 	return time.Now()
 }
 
-// insertArchivedRow is insertRow with a time at which the archive has the row, and the instance is idle.
-func (s *testService) insertArchivedRow() time.Time {
+// insertArchivedRow returns once the archive has a further row.
+func (s *testService) insertArchivedRow() {
 	s.insertRow(10)
 	s.waitUntilArchived()
-	return time.Now()
 }
 
 func (s *testService) getStats() callkernel.ArchiveStats {
