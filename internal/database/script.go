@@ -71,7 +71,7 @@ func (s *script) start(ctx context.Context, args []any, runControl controlFunc) 
 				return nil, err
 			}
 		}
-		if err := current.bindArguments(&arguments); err != nil {
+		if err := current.bindMatchingTexts(ctx, &arguments, s.hasTimeArguments); err != nil {
 			return nil, err
 		}
 		if current.control != nil {

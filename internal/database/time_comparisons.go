@@ -11,6 +11,8 @@ const (
 	storedText timeText = iota
 	leastText
 	greatestText
+	// matchingText is storedText, or the date of a midnight if the statement compares it with that date (time_dates.go).
+	matchingText
 )
 
 var equalityOperators = []string{"=", "==", "IS", "<>", "!="}
@@ -27,15 +29,18 @@ type timeComparison struct {
 func chooseTimeTexts(query string, args []any) map[int]timeText {
 	tokens := newTokenList(query)
 	comparisons, equalityColumns := map[int]timeComparison{}, columnSet{}
+	texts := map[int]timeText{}
 	for _, index := range tokens.findTimeParameters(args) {
-		comparison, isFound := tokens.findTimeComparison(tokens.extendOperand(tokenSpan{index, index}))
-		if isFound && comparison.text == storedText {
+		operand := tokens.extendOperand(tokenSpan{index, index})
+		comparison, isFound := tokens.findTimeComparison(operand)
+		if !isFound && tokens.isComparedInBothDirections(operand) {
+			texts[tokens[index].offset] = matchingText
+		} else if isFound && comparison.text == storedText {
 			equalityColumns.add(comparison.column)
 		} else if isFound {
 			comparisons[tokens[index].offset] = comparison
 		}
 	}
-	texts := map[int]timeText{}
 	for offset, comparison := range comparisons {
 		if !equalityColumns.mayContain(comparison.column) { // "x < ?1 OR x = ?1" would omit the rows that have a shorter text.
 			texts[offset] = comparison.text

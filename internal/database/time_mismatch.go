@@ -30,7 +30,7 @@ func (s statement) checkSuffixedTimes(ctx context.Context, arguments *argumentLi
 	var candidates []timeParameter
 	for index, parameter := range s.parameters {
 		value, _ := arguments.findValue(parameter)
-		if instant, isSuffixed := value.(suffixedTime); isSuffixed && parameter.timeText == storedText &&
+		if instant, isSuffixed := value.(suffixedTime); isSuffixed && (parameter.timeText == storedText || parameter.timeText == matchingText) &&
 			time.Time(instant).Nanosecond()%int(time.Millisecond) == 0 {
 			candidates = append(candidates, timeParameter{index, time.Time(instant).UTC()})
 		}
