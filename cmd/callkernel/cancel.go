@@ -80,7 +80,7 @@ func (f *cancelFlags) cancelByID(ctx context.Context, s *session, args []string)
 			}
 			latest = redrive
 		}
-		plan.calls = append(plan.calls, newSelectedCall(&call.Record, &latest))
+		plan.calls = append(plan.calls, newSelectedCall(s.known, &call.Record, &latest))
 	}
 	return f.executePlan(ctx, plan)
 }
@@ -105,7 +105,7 @@ func (f *cancelFlags) cancelByFilter(ctx context.Context, s *session) error {
 			if call.IsCompensation || call.FollowsCancel {
 				compensationCount.Add(1)
 			} else {
-				calls = append(calls, newSelectedCall(&call, &call))
+				calls = append(calls, newSelectedCall(s.known, &call, &call))
 			}
 		})
 		return calls, err

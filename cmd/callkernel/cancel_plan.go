@@ -25,8 +25,19 @@ type selectedCall struct {
 	isOpen, isBound bool
 }
 
-func newSelectedCall(call, latest *adminapi.Record) *selectedCall {
-	service, _, _ := strings.Cut(latest.Method, ".")
+// findService returns the service of method, which is SERVICE.NAME. Both names can contain dots, so it takes the longest of known.
+func findService(known adminapi.Fleet, method string) string {
+	service, _, _ := strings.Cut(method, ".")
+	for _, target := range known {
+		if len(target.Service) > len(service) && strings.HasPrefix(method, target.Service+".") {
+			service = target.Service
+		}
+	}
+	return service
+}
+
+func newSelectedCall(known adminapi.Fleet, call, latest *adminapi.Record) *selectedCall {
+	service := findService(known, latest.Method)
 	isOpen := latest.Kind == adminapi.KindCall && !latest.State.IsFinal() && latest.State != base.StateInDoubt
 	selected := &selectedCall{
 		CancelResult: adminapi.CancelResult{Instance: call.Instance, CallID: call.CallID, Method: call.Method, State: latest.State},

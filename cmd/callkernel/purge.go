@@ -96,7 +96,8 @@ func (f *purgeFlags) printSummary(p *printer, summary *servicewide.PurgeSummary)
 		p.printLine("Failed calls that lose their re-drive: %s", formatCallIDs(summary.RedrivableCalls))
 	}
 	if len(summary.OpenCalls) > 0 {
-		p.printLine("Not purged, because the call, its re-drive, its parent, its submitter or a hook has not finished: %s", formatCallIDs(summary.OpenCalls))
+		p.printLine("Not purged, because the call, its re-drive, its parent, its submitter or a hook has not finished: %s",
+			formatCallIDs(summary.OpenCalls))
 	}
 }
 

@@ -48,7 +48,7 @@ The command waits for that for half of --timeout, and prints what stands. It can
 
 The callee decides, so only it must be reachable. If the handler has committed first, the outcome is
 "already_finished". A running step can still finish, and a child that is past DisableCancel needs its own termination.
-A call without a run is refused, since "callkernel cancel" stops it.`,
+A call without a run is refused, since "callkernel cancel" stops it, and so is a failed call with an open re-drive.`,
 		Example: "  callkernel terminate 9f3c0a1b5d7e2f48-1207 --dry-run\n" +
 			"  callkernel calls list --problem suspended --method payments.charge --ids | callkernel terminate - --yes --reason 'closed account'",
 		Args: func(command *cobra.Command, args []string) error {
@@ -123,6 +123,7 @@ func (t *termination) findRun(ctx context.Context, s *session) (err error) {
 		t.TerminateResult, t.Consequences = adminapi.TerminateResult{Outcome: adminapi.TerminateDryRun, State: run.State}, t.trace.Termination
 	case call != nil && call.State.IsFinal():
 		t.TerminateResult = adminapi.NewTerminateResult(call)
+		return checkNoOpenRedrive(ctx, s, call)
 	case run != nil && !run.Inconclusive:
 		t.TerminateResult = adminapi.NewTerminateResult(run)
 	case t.trace.IsCalleeUnknown():
@@ -131,6 +132,21 @@ func (t *termination) findRun(ctx context.Context, s *session) (err error) {
 		return newExitError(exitFailure, `call %s has no open run, and nothing was terminated; "callkernel resolve" ends a call that is in doubt`, t.CallID)
 	default:
 		return newExitError(exitFailure, `call %[1]s has no run yet, and nothing was terminated; "callkernel cancel %[1]s" stops it`, t.CallID)
+	}
+	return nil
+}
+
+// checkNoOpenRedrive refuses to report the end of call while a re-drive continues its work.
+func checkNoOpenRedrive(ctx context.Context, s *session, call *adminapi.Record) error {
+	caller, _ := s.known.GetTarget(call.Instance)
+	for redrive, err := range caller.ScanRedrives(ctx, *call) {
+		if err != nil {
+			return newExitError(getExitCode(err), "call %s was re-driven, and nothing was terminated: %w", call.CallID, err)
+		}
+		if !redrive.State.IsFinal() {
+			return newExitError(exitFailure, `call %s has the open re-drive %s, and nothing was terminated; "callkernel terminate %[2]s" ends that`,
+				call.CallID, redrive.CallID)
+		}
 	}
 	return nil
 }

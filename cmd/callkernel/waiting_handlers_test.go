@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/adminapi"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
@@ -60,4 +61,24 @@ func TestPurgeSparesCallUntilItsSubmitterHasFinished(t *testing.T) {
 	d.web.Update(func(ctx context.Context, tx *callkernel.Tx) error { return approval.Send(ctx, tx, id, "yes") })
 	d.web.WaitForState(id, callkernel.StateDone)
 	require.Equal(t, "1 calls and 1 runs are purged.\n", d.runCLI(0, "purge", "--label=customer=ada", "--yes").stdout)
+}
+
+func TestFindServiceAllowsDotsInNames(t *testing.T) {
+	known := adminapi.Fleet{{Service: "eu"}, {Service: "eu.payments"}}
+	for method, expected := range map[string]string{"eu.payments.charge": "eu.payments", "eu.book.v2": "eu", "other.book": "other"} {
+		require.Equal(t, expected, findService(known, method))
+	}
+}
+
+func TestTerminateOfFailedCallNamesItsOpenRedrive(t *testing.T) {
+	t.Parallel()
+	d, id := startStuckPayout(t)
+	d.runCLI(0, "terminate", id.String(), "--yes")
+	d.web.WaitForState(id, callkernel.StateFailed)
+	d.runCLI(0, "pause", "payments")
+	kerneltest.WaitUntil(t, "the call is re-driven", func() bool { // That is refused until its OnResult hook has committed.
+		_, err := d.web.Kernel.RedriveCalls(t.Context(), []callkernel.CallID{id}, callkernel.RedriveOptions{})
+		return err == nil && !d.web.GetStatus(id).RedrivenAs.IsZero()
+	})
+	require.Contains(t, d.runCLI(exitFailure, "terminate", id.String(), "--yes").stderr, "open re-drive "+d.web.GetStatus(id).RedrivenAs.String())
 }

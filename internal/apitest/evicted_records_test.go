@@ -267,3 +267,30 @@ func TestRefusedChildFailsParentWhateverWaitsForIt(t *testing.T) {
 		})
 	}
 }
+
+// The OnAbort hook outlasts FailureRetention, so the failed run outlasts the signal of a re-drive that has expired while it waited.
+func TestRedriveIsRefusedAfterItsKeptSignalsHaveExpired(t *testing.T) {
+	approval, decline := callkernel.NewSignal[int]("approval"), declineOnce()
+	runSingleInstance(t, shortenRetentions, func(sim *callkerneltest.Simulation, k *callkernel.Kernel) {
+		charge.Handle(k, func(ctx context.Context, run *callkernel.Run, _ int) (_ intCommit, err error) {
+			if err = decline(); err == nil {
+				_, err = approval.Wait(ctx, run, "approval")
+			}
+			return nil, err
+		})
+		charge.OnAbort(k, func(ctx context.Context, _ *callkernel.AbortedRun, _ int) (callkernel.TxFunc, error) {
+			return nil, sim.SleepContext(ctx, 2*shortFailureRetention)
+		})
+	}, func(c *virtualClient) {
+		id := c.callCharge(callkernel.WithIdempotencyKey("key"), callkernel.WithTimeout(time.Minute))
+		require.ErrorIs(c.t, c.waitForCharge(id), errDeclined)
+		id = c.redriveCall(id)
+		require.NoError(c.t, c.update(func(ctx context.Context, tx *callkernel.Tx) error { return approval.Send(ctx, tx, id, 1) }))
+		require.ErrorIs(c.t, c.waitForCharge(id), callkernel.ErrDeadlineExceeded)
+		c.sim.Sleep(2 * shortFailureRetention)
+		require.ErrorContains(c.t, c.update(func(ctx context.Context, tx *callkernel.Tx) error {
+			_, err := tx.Redrive(ctx, id, callkernel.RedriveOptions{})
+			return err
+		}), "signals")
+	})
+}

@@ -18,7 +18,9 @@ type childWindow struct {
 }
 
 func (w *childWindow) findCall(id base.CallID) *Call {
-	index, isFound := slices.BinarySearchFunc(w.calls, id.Counter, func(call Call, counter base.RecordID) int { return cmp.Compare(call.ID.Counter, counter) })
+	index, isFound := slices.BinarySearchFunc(w.calls, id.Counter, func(call Call, counter base.RecordID) int {
+		return cmp.Compare(call.ID.Counter, counter)
+	})
 	if !isFound || w.calls[index].ID != id {
 		return nil
 	}

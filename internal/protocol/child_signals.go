@@ -65,6 +65,13 @@ func (m *Machine) releaseSignals(c *call) {
 	}
 }
 
+// hasExpiredSignals reports whether the end of FailureRetention has deleted signals that releaseSignals had kept for failed.
+func (m *Machine) hasExpiredSignals(failed *record.CallRecord) bool {
+	options := failed.GetOptions()
+	hadKeptSignals := options.Parent == 0 && !options.Origin.IsZero() && failed.AckedSignalCount < failed.SignalCount
+	return hadKeptSignals && len(m.storage.ListSignals(failed.ID.Counter, failed.AckedSignalCount, 1)) == 0
+}
+
 // draftKeptSignals adds the signals that releaseSignals has kept for failed to its drafted re-drive c, and returns their size.
 func (m *Machine) draftKeptSignals(draft *Draft, c *call, failed *record.CallRecord) (payloadBytes int) {
 	for _, signal := range m.listLostSignals(failed) {

@@ -117,8 +117,8 @@ func (m *Machine) traceRunForDrain(r *run) {
 	if children := listAwaitedChildren(&r.RunRecord); len(children) > 0 {
 		m.traceChildrenForDrain(r, children)
 	}
-	if r.awaitedCompensation != 0 {
-		if c := m.loadCall(r.awaitedCompensation); c != nil {
+	if !r.awaitedCompensation.IsZero() {
+		if c := m.loadOpenCall(r.awaitedCompensation); c != nil {
 			m.traceCallOrBlockerForDrain(c)
 		}
 	}

@@ -40,8 +40,8 @@ func (m *Machine) loadWaiter(origin waitgraph.Origin) *call {
 	if slices.Contains(listAwaitedChildren(&r.RunRecord), origin.Call) {
 		return m.loadAwaitedCall(origin.Call)
 	}
-	if origin.Call == r.awaitedCompensation {
-		return m.loadCall(origin.Call)
+	if origin.Call == r.awaitedCompensation.Counter {
+		return m.loadOpenCall(r.awaitedCompensation)
 	}
 	for _, wait := range r.listCallWaits() {
 		if wait.Call.Counter == origin.Call && wait.Owner == "" {
@@ -52,8 +52,8 @@ func (m *Machine) loadWaiter(origin waitgraph.Origin) *call {
 }
 
 func (m *Machine) traceRunForOrdering(r *run, trace wire.Trace) {
-	if r.awaitedCompensation != 0 {
-		m.followEdge(m.loadCall(r.awaitedCompensation), waitgraph.Edge{IsChild: true}, trace)
+	if !r.awaitedCompensation.IsZero() {
+		m.followEdge(m.loadOpenCall(r.awaitedCompensation), waitgraph.Edge{IsChild: true}, trace)
 	}
 	for _, child := range listAwaitedChildren(&r.RunRecord) {
 		m.followEdge(m.loadAwaitedCall(child), waitgraph.Edge{IsChild: true}, trace)

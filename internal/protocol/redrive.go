@@ -96,6 +96,8 @@ func (m *Machine) explainRedriveRefusal(failed *record.CallRecord, request Redri
 	case failed.OriginShard.IsSet && failed.RequiresResultHook && !m.meta.Shards.Owned.Contains(int(failed.OriginShard.Shard)):
 		return fmt.Sprintf("a run of shard %d made it, and its OnResult hook would run on this instance, which has released that shard; "+
 			"make the call again on the new owner", failed.OriginShard.Shard) + override
+	case m.hasExpiredSignals(failed):
+		return "the signals that its handler had not received have expired" + override
 	case m.lacksFailedSteps(failed):
 		return "the release of its callee keeps no steps of failed runs" + override
 	}

@@ -5,4 +5,4 @@
 - **Cause:** `releaseFailedCall` deleted the entry of the refund in `CompensationIndex`, and a missing entry meant "done". That assumed that the failed run expires first, but its retention starts only after `OnAbort`.
 - **Fix:** The release stores the id of the unsettled compensation in `callkernel_released_compensations`, and `FindCompensation` returns it. Only a re-drive of the compensation deletes the row. That covers the expiry by time, calls that `OnAbort` makes with `Update`, and lookups from other instances. See [the decision](../evicted-records.md).
 - **Cost:** One row, of about 30 bytes, stays for each such compensation. It needs database format 9.
-- **Test:** `TestRedriveIsRefusedAfterItsFailedCompensationHasExpired`.
+- **Test:** `TestRedriveIsRefusedAfterItsFailedCompensationHasExpired`. The randomized `TestEvictionKeepsRedrivesAndUnsettledCompensations` evicts records in any order.

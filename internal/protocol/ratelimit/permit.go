@@ -29,7 +29,9 @@ type Permit struct {
 }
 
 // StartHandler reports whether a handler may start or continue at now.
-func (p *Permit) StartHandler(now time.Duration) bool { return p.start(now, permitIssued, permitInHandler) }
+func (p *Permit) StartHandler(now time.Duration) bool {
+	return p.start(now, permitIssued, permitInHandler)
+}
 
 // ContinueHandler is StartHandler for a handler that may still use the permit.
 func (p *Permit) ContinueHandler(now time.Duration) bool {
@@ -37,7 +39,9 @@ func (p *Permit) ContinueHandler(now time.Duration) bool {
 }
 
 // StartStep reports whether the function of a step may start at now.
-func (p *Permit) StartStep(now time.Duration) bool { return p.start(now, permitInHandler, permitInStep) }
+func (p *Permit) StartStep(now time.Duration) bool {
+	return p.start(now, permitInHandler, permitInStep)
+}
 
 // start gives the permit state, if it is valid and has not passed latestState.
 func (p *Permit) start(now time.Duration, latestState, state permitState) bool {

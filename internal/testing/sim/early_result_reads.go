@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"slices"
@@ -104,6 +105,7 @@ var callReads = []callRead{
 	{"Signal", sendProbingSignal},
 	{"handler", newHandlerRead(inspectInHandler)},
 	{"commit of a long handler", newHandlerRead(inspectInCommit)},
+	{"result hook", readInResultHook},
 }
 
 // newTxRead ignores the error of GetStatus, after which the kernel has to run the function again.
@@ -154,6 +156,34 @@ func newHandlerRead(
 	}
 }
 
+// inspectInHook has a result hook that stores the state of the call in its request.
+var inspectInHook = callkernel.NewMethod[callkernel.CallID, callkernel.State]("booking", "inspect_in_hook")
+
+var errHookLags = errors.New("the final state has committed without the OnResult hook")
+
+// readInResultHook also checks that the hook has committed with the final state of its call.
+func readInResultHook(ctx context.Context, c *observedCall, _ *callkernel.Node, k *callkernel.Kernel) (status callkernel.Status, _ error) {
+	var id callkernel.CallID
+	err := k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+		if _, err = tx.ExecContext(ctx, `CREATE TABLE IF NOT EXISTS inspections (call TEXT PRIMARY KEY, state INTEGER)`); err == nil {
+			id, err = inspectInHook.Call(ctx, tx, c.id)
+		}
+		return err
+	})
+	if err == nil {
+		_, err = inspectInHook.Wait(ctx, k, id)
+	}
+	if err == nil {
+		err = k.View(ctx, func(ctx context.Context, tx *callkernel.Tx) error {
+			return tx.QueryRowContext(ctx, `SELECT state FROM inspections WHERE call = ?`, id.String()).Scan(&status.State)
+		})
+	}
+	if errors.Is(err, sql.ErrNoRows) {
+		err = fmt.Errorf("call %s: %w", id, errHookLags)
+	}
+	return status, err
+}
+
 // setUpInspections makes each error permanent, so a read of an unconfirmed call fails the call unless the kernel discards it.
 func setUpInspections(k *callkernel.Kernel) {
 	readState := func(ctx context.Context, tx *callkernel.Tx, id callkernel.CallID) (callkernel.State, error) {
@@ -161,6 +191,14 @@ func setUpInspections(k *callkernel.Kernel) {
 		return status.State, callkernel.Permanent(err)
 	}
 	inspectInHandler.HandleTx(k, readState)
+	inspectInHook.HandleTx(k, func(context.Context, *callkernel.Tx, callkernel.CallID) (callkernel.State, error) { return 0, nil })
+	inspectInHook.OnResult(k, func(ctx context.Context, tx *callkernel.Tx, result callkernel.Result[callkernel.CallID, callkernel.State]) error {
+		state, err := readState(ctx, tx, result.Request)
+		if err == nil {
+			_, err = tx.ExecContext(ctx, `INSERT INTO inspections VALUES (?, ?)`, result.CallID.String(), int(state))
+		}
+		return err
+	})
 	inspectInCommit.Handle(k, func(_ context.Context, _ *callkernel.Run, id callkernel.CallID) (callkernel.CommitFunc[callkernel.State], error) {
 		return func(ctx context.Context, tx *callkernel.Tx) (callkernel.State, error) { return readState(ctx, tx, id) }, nil
 	})
@@ -193,6 +231,9 @@ func (e *earlyResults) checkRead(call *observedCall, kind callRead, process *clu
 	}
 	code := callkernel.GetCode(err)
 	isExplained := errors.Is(err, ctx.Err()) || slices.Contains(faultCodes, code) || code == callkernel.CodeMoved || code == callkernel.CodeCommitUnknown
+	if errors.Is(err, errHookLags) { // During the search for the cause of crashes, a hook first waits for the commit of its marker.
+		isExplained = e.GetCounter("suspect_marked") > 0
+	}
 	if err != nil && !isExplained && process.IsAlive() {
 		e.Fail(fmt.Errorf("%s of call %s on %s: %w", kind.name, call.id, process.Instance.Name, err))
 	}
