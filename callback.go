@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/jsoncodec"
 	"github.com/gulmarfreight/callkernel/internal/node"
 	"github.com/gulmarfreight/callkernel/internal/protocol"
 	"github.com/gulmarfreight/callkernel/internal/protocol/workflow"
@@ -68,9 +69,13 @@ func (c *Callback[T]) complete(ctx context.Context, runtime *node.Node, token st
 	if err := cmp.Or(c.err, err); err != nil {
 		return false, err
 	}
-	return runtime.Forwarder.CompleteCallback(ctx, &protocol.CallbackRequest{
-		Name: c.name, Token: token, Payload: encoded, TrailerBytes: countTrailerBytes(c.codec, encoded),
-	})
+	request := &protocol.CallbackRequest{Name: c.name, Token: token, Payload: encoded, TrailerBytes: countTrailerBytes(c.codec, encoded)}
+	if _, isJSON := c.codec.(JSONCodec); isJSON {
+		if fingerprint := computeFingerprint(c.codec, payload, encoded); fingerprint != 0 {
+			request.Fingerprints = append([]uint64{fingerprint}, jsoncodec.ListFormerFingerprints(payload)...)
+		}
+	}
+	return runtime.Forwarder.CompleteCallback(ctx, request)
 }
 
 // PendingCallback is the result of [Callback.Create]. It is valid in the attempt that got it.

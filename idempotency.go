@@ -93,11 +93,17 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 	if fingerprint != 0 && canSummarize {
 		call.Fingerprints = []uint64{fingerprint}
 	}
-	id, err := send()
-	if first, found := findEquivalentPayload[Req](m.options.codec, &err, call.Payload); found {
-		call.Payload, call.TrailerBytes = first, countTrailerBytes(m.options.codec, first)
-		return send()
+	// The calls of SubmitAll can have a conflict of each kind, since only some of them may be summaries.
+	payload := call.Payload
+	sendEquivalent := func() (CallID, error) {
+		id, err := send()
+		if first, found := findEquivalentPayload[Req](m.options.codec, &err, payload); found {
+			call.Payload, call.TrailerBytes = first, countTrailerBytes(m.options.codec, first)
+			return send()
+		}
+		return id, err
 	}
+	id, err := sendEquivalent()
 	conflict, isConflict := errors.AsType[*protocol.KeyConflictError](err)
 	if !isConflict {
 		return id, err
@@ -119,7 +125,7 @@ func (m *Method[Req, Resp]) sendCall(call *protocol.CallRequest, request Req, se
 		}
 		if len(former) > 0 {
 			call.Fingerprints = append(call.Fingerprints, former...)
-			id, err = send()
+			id, err = sendEquivalent()
 		}
 	}
 	if lacksFieldHashes && errors.Is(err, ErrIdempotencyConflict) {

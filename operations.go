@@ -54,7 +54,7 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 //
 // The removal also deletes the instance's idempotency keys, so that a repeated [Method.Submit] would make a second call. For the only
 // listed instance of a service, or a former owner of shards, Drain therefore returns [ErrDraining] without starting while a key is stored,
-// and checks again at its end. Wait for the keys to expire, or use [Kernel.DrainAndAbandonKeys]. A key that only
+// and checks again at its end. At the end of any drain, the keys of ended callbacks and of signals count too. Wait for the keys to expire, or use [Kernel.DrainAndAbandonKeys]. A key that only
 // [Config].FailureRetention keeps does not count, unless its call has been re-driven.
 //
 // The instance keeps draining, across restarts too, until [Kernel.CancelDrain]. A restart or a deploy needs no drain.
@@ -115,7 +115,17 @@ func (k *Kernel) DrainAndAbandonFailedCalls(ctx context.Context) error {
 	if err := k.ForceDrain(ctx); err != nil {
 		return err
 	}
-	return k.engine.Apply(ctx, (*protocol.Machine).CheckKeysExpired)
+	return cmp.Or(k.engine.Apply(ctx, (*protocol.Machine).CheckKeysExpired), k.checkNoRoutedKeys(ctx))
+}
+
+// checkNoRoutedKeys covers the keys that a request finds through a token or a call id, and that any instance can therefore have.
+func (k *Kernel) checkNoRoutedKeys(ctx context.Context) error {
+	return k.engine.View(ctx, func(_ context.Context, tx *engine.Tx) error {
+		if hasKey, err := tx.HasKeyWithoutCall(); !hasKey {
+			return err
+		}
+		return base.Errorf(CodeDraining, "%w, of callbacks or signals", base.ErrStoredKeys)
+	})
 }
 
 // DrainAndAbandonKeys is [Kernel.Drain] for an instance whose idempotency keys may be deleted with it.

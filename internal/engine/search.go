@@ -46,6 +46,11 @@ func (tx *Tx) FindRedrivableRun() (base.CallID, error) {
 	return store.NewReader(tx.sql).FindRedrivableRun()
 }
 
+// HasKeyWithoutCall is that of store.Reader, in the snapshot of a View.
+func (tx *Tx) HasKeyWithoutCall() (bool, error) {
+	return store.NewReader(tx.sql).HasKeyWithoutCall()
+}
+
 // SearchCalls reads the next batch between the ids after and before, in the snapshot of a View. cursor is the next after, or 0 at the end.
 func (tx *Tx) SearchCalls(search *CallSearch, after, before base.RecordID) (calls []Call, cursor base.RecordID, err error) {
 	reader, scan := store.NewReader(tx.sql), store.Scan{After: after, Before: before}

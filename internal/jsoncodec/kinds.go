@@ -1,6 +1,7 @@
 package jsoncodec
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"reflect"
@@ -97,9 +98,27 @@ func (c *kindChecker) checkValue(p *plan, path pathHash, isCustom bool) *fieldEr
 			return c.checkValue(child, path, isCustom)
 		})
 	}
-	if c.readValue(); !p.hasUnmarshaler && c.marks.contains(path.extend(otherMark)) && !c.marks.contains(path.extend(ownMark)) {
+	if p.hasUnmarshaler {
+		ownMark, otherMark, otherType = stringMark, bytesMark, "[]byte"
+	}
+	document := c.readValue()
+	if c.marks.contains(path.extend(otherMark)) && !c.marks.contains(path.extend(ownMark)) && (!p.hasUnmarshaler || p.changesBytes(document)) {
 		return newFieldError("the sender's type is %s, and JSON's base64 would give type %v other content; keep the type, and add a new field",
 			otherType, p.goType)
 	}
 	return nil
+}
+
+// changesBytes reports whether the unmarshaler of a string or byte slice gives other content than the []byte that has written document.
+// A type without a marshaler writes such a document itself.
+func (p *plan) changesBytes(document []byte) bool {
+	var sent []byte
+	decoded := reflect.New(p.goType)
+	if !p.hasMarshaler && !p.hasPointerMarshaler || json.Unmarshal(document, &sent) != nil || json.Unmarshal(document, decoded.Interface()) != nil {
+		return false // The decoding reports an error itself.
+	}
+	if p.goType.Kind() == reflect.String {
+		return decoded.Elem().String() != string(sent)
+	}
+	return len(sent) > 0 && !bytes.Equal(decoded.Elem().Bytes(), sent)
 }

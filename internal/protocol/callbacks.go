@@ -14,8 +14,9 @@ type CallbackRequest struct {
 	// Name is that of the declaration.
 	Name, Token string
 	Payload     []byte
-	// TrailerBytes is as in CallRequest.
+	// TrailerBytes and Fingerprints are as in CallRequest.
 	TrailerBytes int
+	Fingerprints []uint64
 }
 
 // CreateCallback saves the new step stepName of the run of a, and returns its token.
@@ -35,7 +36,7 @@ func (m *Machine) CompleteCallback(request *CallbackRequest) (isRepeated bool, _
 	if err := cmp.Or(m.CheckActive(), record.CheckSize("callback payload", len(request.Payload), base.MaxSignalBytes)); err != nil {
 		return false, err
 	}
-	digest := sha256.Sum256(getComparedBytes(request.Payload, request.TrailerBytes))
+	digest := workflow.PayloadDigest{Sum: sha256.Sum256(getComparedBytes(request.Payload, request.TrailerBytes)), Fingerprints: request.Fingerprints}
 	runID, stepName := m.storage.FindCallback(request.Token)
 	if runID == 0 {
 		return workflow.CheckEndedCallback(m.storage, request.Name, request.Token, digest)
@@ -59,7 +60,7 @@ func (m *Machine) CompleteCallback(request *CallbackRequest) (isRepeated bool, _
 		return false, workflow.ErrCallbackRunEnded
 	}
 	m.editRun(r)
-	if steps.SaveCompletion(&saved, request.Payload, digest, m.now.Wall); r.awaitsSignal() {
+	if steps.SaveCompletion(&saved, request.Payload, digest.GetStored(m.hasFormat(record.Format9)), m.now.Wall); r.awaitsSignal() {
 		m.endRunWait(r)
 	}
 	return false, nil

@@ -21,6 +21,7 @@ func (f *Forwarder) CompleteCallback(ctx context.Context, callback *protocol.Cal
 	}
 	answer, err := f.sendRequest(ctx, &request{kind: kindCallback, instance: name, call: protocol.CallRequest{
 		Method: base.MethodName{Name: callback.Name}, IdempotencyKey: callback.Token, Payload: callback.Payload, TrailerBytes: callback.TrailerBytes,
+		Fingerprints: callback.Fingerprints,
 	}})
 	if base.GetCode(err) == base.CodeUnsupportedVersion { // Release b445def9 runs the instance, which therefore has issued no token.
 		return false, base.ErrUnknownCallback
@@ -32,7 +33,7 @@ func (f *Forwarder) CompleteCallback(ctx context.Context, callback *protocol.Cal
 func executeCallback(ctx context.Context, running *engine.Engine, message *request) (answer response, _ error) {
 	call := &message.call
 	isRepeated, err := running.CompleteCallback(ctx, &protocol.CallbackRequest{
-		Name: call.Method.Name, Token: call.IdempotencyKey, Payload: call.Payload, TrailerBytes: call.TrailerBytes,
+		Name: call.Method.Name, Token: call.IdempotencyKey, Payload: call.Payload, TrailerBytes: call.TrailerBytes, Fingerprints: call.Fingerprints,
 	})
 	if isRepeated {
 		answer.cancelID.Number = 1

@@ -52,13 +52,13 @@ func (s Steps) saveCallback(saved *SavedCallback) {
 
 // CheckCompletion returns an error unless the callback of run accepts a completion with the declaration name and the payload digest.
 // isRepeated says that it has this one.
-func (c *SavedCallback) CheckCompletion(run *record.RunRecord, name string, digest [sha256.Size]byte) (isRepeated bool, _ error) {
+func (c *SavedCallback) CheckCompletion(run *record.RunRecord, name string, digest PayloadDigest) (isRepeated bool, _ error) {
 	switch {
 	case c.Name != name:
 		return false, base.ErrUnknownCallback
 	case run.Abandoned:
 		return false, base.Errorf(base.CodeInDoubt, "the callback was not completed, because a recovery has abandoned its run")
-	case c.HasCompletion() && c.Digest != digest:
+	case c.HasCompletion() && !digest.matchesStored(c.Digest):
 		return false, errCallbackConflict
 	case c.HasCompletion():
 		return true, nil
@@ -89,8 +89,8 @@ func formatCallbackKey(name, token string, hasCompletion bool) string {
 }
 
 // CheckEndedCallback is [SavedCallback.CheckCompletion] for a token that no unclosed run has.
-func CheckEndedCallback(storage Storage, name, token string, digest [sha256.Size]byte) (isRepeated bool, _ error) {
-	if first, found := storage.LoadKey(formatCallbackKey(name, token, true)); found && first.HasDigest(digest) {
+func CheckEndedCallback(storage Storage, name, token string, digest PayloadDigest) (isRepeated bool, _ error) {
+	if first, found := storage.LoadKey(formatCallbackKey(name, token, true)); found && digest.matchesStored(first.Digest) {
 		return true, nil
 	} else if found {
 		return false, errCallbackConflict

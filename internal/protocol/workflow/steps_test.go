@@ -104,7 +104,7 @@ func TestTimeoutClosesCallbackUnlessItWasCompleted(t *testing.T) {
 
 		callback, err = steps.LoadCallback(key.Name)
 		require.NoError(t, err)
-		isRepeated, err := callback.CheckCompletion(&record.RunRecord{State: base.StateRunning}, "webhook", digest)
+		isRepeated, err := callback.CheckCompletion(&record.RunRecord{State: base.StateRunning}, "webhook", PayloadDigest{Sum: digest})
 		require.Equal(t, isCompleted, isRepeated)
 		require.Equal(t, !isCompleted, base.GetCode(err) == base.CodeCallbackClosed, err)
 	}
