@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/callkerneltest"
 )
 
 // registerAbortHook registers a hook that returns hookErr after delay.
@@ -53,6 +54,26 @@ func TestRedriveRepeatsExpiredChildOnceItsAbortHookHasCommitted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReportOfAbortedChildSurvivesFaults(t *testing.T) {
+	callkerneltest.Run(t, callkerneltest.Options{Seeds: 8}, func(t testing.TB, sim *callkerneltest.Simulation) {
+		b := &simulatedBooking{t: t, sim: sim, hasOutage: true}
+		b.startCall(handleWithoutCommit(book, newChildStep(holdTruck, "hold", 1), func(ctx context.Context, run *callkernel.Run) error {
+			timeout := 24 * time.Hour // No fault may expire the re-drive.
+			if b.hasOutage {
+				timeout = time.Minute
+			}
+			_, err := payByTransfer.RunChild(ctx, run, "transfer", 1, callkernel.WithTimeout(timeout))
+			return err
+		}), handleWithoutCommit(payByTransfer, newChildStep(sendTransfer, "send", 1)),
+			handleWithoutCommit(sendTransfer, b.newOutsideStep("transfer")), b.registerAbortHook(sendTransfer, 0, nil),
+			b.registerAbortHook(payByTransfer, 0, nil))
+		sim.WaitUntilIdle()
+		b.redriveCall()
+		sim.WaitUntilIdle()
+		b.requireStatus(callkernel.StateDone, "")
+	})
 }
 
 func TestRedriveIsRefusedIfWorkOfExpiredChildFollowsUndoneStep(t *testing.T) {

@@ -77,16 +77,24 @@ func (b *simulatedBooking) startCall(booking registration, payments ...registrat
 		})
 	})...))
 	b.sim.Start()
-	b.makeCall(func(ctx context.Context, tx *callkernel.Tx) (callkernel.CallID, error) { return book.Call(ctx, tx, 1) })
+	b.makeCall(func(ctx context.Context, tx *callkernel.Tx) (callkernel.CallID, error) {
+		return book.Call(ctx, tx, 1, callkernel.WithIdempotencyKey("booking"))
+	})
+}
+
+func (b *simulatedBooking) runClient(client callkerneltest.KernelFunc) {
+	require.NoError(b.t, b.booking.RunClient(client))
 }
 
 func (b *simulatedBooking) makeCall(call func(context.Context, *callkernel.Tx) (callkernel.CallID, error)) {
-	require.NoError(b.t, b.booking.RunClient(func(ctx context.Context, k *callkernel.Kernel) error {
+	var id callkernel.CallID
+	b.runClient(func(ctx context.Context, k *callkernel.Kernel) error {
 		return k.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
-			b.id, err = call(ctx, tx)
+			id, err = call(ctx, tx)
 			return err
 		})
-	}))
+	})
+	b.id = id
 	b.sim.Sleep(10 * time.Minute)
 }
 
@@ -105,10 +113,10 @@ func (b *simulatedBooking) deployBooking(booking registration) {
 
 // requireStatus requires the state of the latest call, and expectedText in its error.
 func (b *simulatedBooking) requireStatus(expectedState callkernel.State, expectedText string) (status callkernel.Status) {
-	require.NoError(b.t, b.booking.RunClient(func(ctx context.Context, k *callkernel.Kernel) (err error) {
+	b.runClient(func(ctx context.Context, k *callkernel.Kernel) (err error) {
 		status, err = k.GetStatus(ctx, b.id)
 		return err
-	}))
+	})
 	require.Equal(b.t, expectedState, status.State, status.Err)
 	if expectedText != "" {
 		require.ErrorContains(b.t, status.Err, expectedText)
