@@ -2,6 +2,8 @@ package node
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -12,6 +14,19 @@ func (n *Node) getHealthStats() base.HealthStats {
 	stats := n.health.score
 	stats.AvoidedFor = max(n.health.holdEnd-n.getTime(), 0)
 	return stats
+}
+
+// explainFailingDisk names a failure to write the log or a snapshot, of which a leader sees only that a copy is missing, or returns "".
+func (n *Node) explainFailingDisk() string {
+	for _, name := range slices.Sorted(maps.Keys(n.statuses)) {
+		switch status := n.statuses[name]; {
+		case status.LogErr != nil:
+			return status.Problem
+		case status.IsFailingToStoreSnapshot:
+			return fmt.Sprintf("Instance %s: %s", name, status.Problem)
+		}
+	}
+	return ""
 }
 
 // explainHealth says why the node avoids running instances, or should, or returns "".

@@ -15,7 +15,8 @@ func (n *Node) GetStats() base.NodeStats {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount}
-	stats.Problem = cmp.Or(n.explainRefusedNodes(), n.explainMembership(), n.explainUnusedFiles(), n.explainHealth(), n.describeFirstStart())
+	stats.Problem = cmp.Or(n.explainRefusedNodes(), n.explainMembership(), n.explainUnusedFiles(), n.explainFailingDisk(), n.explainHealth(),
+		n.describeFirstStart())
 	stats.Membership = n.getMembershipStats()
 	if n.archiver != nil {
 		stats.Archive = new(n.archiver.GetStats())

@@ -43,7 +43,21 @@ func (o Operation) BackUp(ctx context.Context, directory string) ([]adminapi.Rep
 	return replies, completeCopyDirectory(directory)
 }
 
-// recordSelection keeps a backup of fewer instances from removing the marker of an incomplete one.
+// listDeployments returns "SERVICE/ID" for each selected service that has a lock.
+func (o Operation) listDeployments() (deployments []string) {
+	for _, target := range o.Instances {
+		if target.Directory == nil {
+			continue
+		}
+		if lock := target.Directory.GetLock(target.Service); lock != nil {
+			deployments = append(deployments, target.Service+"/"+lock.ID.String())
+		}
+	}
+	slices.Sort(deployments)
+	return slices.Compact(deployments)
+}
+
+// recordSelection keeps a backup of fewer instances, or of another deployment, from completing an incomplete one.
 func (o Operation) recordSelection(markerPath string) error {
 	content, err := os.ReadFile(markerPath)
 	if err != nil {
@@ -53,11 +67,17 @@ func (o Operation) recordSelection(markerPath string) error {
 	for _, target := range o.Instances {
 		names = append(names, target.Name)
 	}
+	names = append(names, o.listDeployments()...)
 	for name := range strings.FieldsSeq(string(content)) {
-		if !slices.Contains(names, name) {
-			return base.Errorf(base.CodeInvalidArgument, "%q has an incomplete backup that includes instance %s; "+
-				"repeat that command, or use another directory", filepath.Dir(markerPath), name)
+		if slices.Contains(names, name) {
+			continue
 		}
+		if service, id, isDeployment := strings.Cut(name, "/"); isDeployment {
+			return base.Errorf(base.CodeInvalidArgument, "%q has an incomplete backup of service %s with id %s, which no lock beside --directory has; "+
+				"repeat that command, or use another directory", filepath.Dir(markerPath), service, id)
+		}
+		return base.Errorf(base.CodeInvalidArgument, "%q has an incomplete backup that includes instance %s; "+
+			"repeat that command, or use another directory", filepath.Dir(markerPath), name)
 	}
 	return os.WriteFile(markerPath, []byte(strings.Join(names, "\n")+"\n"), base.FileMode)
 }
