@@ -47,7 +47,7 @@ the four with random faults of the archive, `total-loss`, `workflows`, `postgres
 | A backup, a merged export, `sql` and a paged query have each instance and each confirmed commit | Holds |
 | A repair returns the deleted rows, once per instance, also if it is interrupted and repeated | Holds |
 | The restore of a lost service exits with 0, misses at most 5 s, and reports exactly the lost calls and each in doubt, with method, routing key and labels | Holds. The oldest lost effect was confirmed 1.1 s before the restored time |
-| So does the recovery after `force` | **Violated**, finding 7 |
+| So does the recovery after `force` | Violated then, finding 7 |
 | A call to every instance has one effect on each; each tick fires once per service or instance | Holds |
 | A paused method starts no attempt, through faults, rolling restarts and `retire`, and a restore keeps the pause; cancels and deadlines apply | Holds since finding 2 |
 | No sliding period has more requests than the limit | Holds: 100 of 100, 40 of 40 and 32 of 32 per second, and 20 of 20 per 10 s |
@@ -71,7 +71,7 @@ and the recovery of a service that handles calls there; the erasure from a bucke
 | 4 | `archive --verify` called objects missing that the retention deleted while it ran | Fixed: it omits the data before every remaining base copy |
 | 5 | **A shorter answer.** Before the first mark of an archive, a restore wrote only the instances that had an object, and exited with 0 | Fixed: the directory names the instances, and without one the command fails |
 | 6 | **A wrong answer.** A former leader that woke from a freeze marked its instances as idle until then. While its successor could not write the archive, a restore of that time lacked 3 s of commits | Fixed: a late pass first confirms the leadership. `frozen-writer` fails without that. A cut-off leader, or one with a short freeze, still counts as current for its timeout of responses; no run has shown that |
-| 7 | **A wrong answer.** `force` commits the end of a replica's log. If that has a run of a call which the lost majority has run too, the effect is of one run and the response of the other. The report omits the call | **Open.** `forced-tail`, which runs only if it is named, has three or four such calls in each of three runs. `new-histories` meets one now and then, and fails |
+| 7 | **A wrong answer.** `force` commits the end of a replica's log. If that has a run of a call which the lost majority has run too, the effect is of one run and the response of the other. The report omits the call | [Fixed later](bugs/forced-tail-keeps-other-response.md). `forced-tail` had three or four such calls in each of three runs, and `new-histories` met one now and then |
 
 Finding 3 first failed `pruned-s3`, with a gap of 5.7 s. The checker now prints a gap as a known issue if it overlaps a fault of the archive and the loss of a disk, and fails on any other.
 Holding back moves to such a node would not cover a crash of the leader, so the fix is to send the retained log with a snapshot.

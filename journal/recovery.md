@@ -122,3 +122,16 @@ The count of deleted calls covered only those that the backup had never received
 its caller had deleted the call: the report had no lost effect and no unaccounted period, and the command exited with 0. The simulator had accepted any omitted
 effect once its caller had a period. Seed 171 of `lost-disks` showed the fault when the check began to compare the period's times and its count. Each abandoned run
 that its caller no longer lists now counts.
+
+## Two runs of one call
+
+A forced replica can have finished a call in an uncommitted log entry, while the caller has the response of the lost majority's run.
+
+| Option | Assessment |
+|---|---|
+| Compare run ids | Both histories draw them from one counter, and a run that began before the partition has one id in both. It remains as the fallback for earlier releases and purged responses |
+| Send the run's epoch too | Each call record would have to store it, on the path of every call |
+| Compare a digest of the response | Chosen. It stores nothing, and two runs with equal responses need no correction, so they are not listed |
+
+Keeping a digest of every done run would cost memory for each retained call. But a result that the caller has acknowledged is the caller's, so only the runs that were unacknowledged at the
+recovery are kept. Those already had a stored mark, `Inherited`.

@@ -24,6 +24,12 @@ type AcceptLimiter interface {
 	LimitAccepts(admit func() bool)
 }
 
+// DialObserver is a Network that can tell a silent process from an unreachable host.
+type DialObserver interface {
+	// HasAcceptedDial reports whether the host of peer has accepted a dial whose handshake has not ended.
+	HasAcceptedDial(peer string) bool
+}
+
 // AcceptPollInterval is explained at AcceptLimiter.
 const AcceptPollInterval = 10 * time.Millisecond
 

@@ -59,5 +59,15 @@ func (s *Snapshot) GetLocks() Locks { return s.locks }
 // GetLock returns the lock of service, or nil.
 func (s *Snapshot) GetLock(service string) *Lock { return s.locks[service].Lock }
 
+// ListLocksWithRemovals returns the locks that have a removed instance, sorted by service.
+func (s *Snapshot) ListLocksWithRemovals() (locks []*Lock) {
+	for _, service := range s.ListAllServices() {
+		if lock := s.GetLock(service); lock != nil && len(lock.Removed) > 0 {
+			locks = append(locks, lock)
+		}
+	}
+	return locks
+}
+
 // ListAllServices returns the sorted names of all services, with or without an entry in the "services" section.
 func (s *Snapshot) ListAllServices() []string { return slices.Sorted(maps.Keys(s.services)) }

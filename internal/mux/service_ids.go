@@ -1,12 +1,15 @@
 package mux
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
+	"time"
 
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
 )
 
@@ -106,11 +109,18 @@ type ServiceProbe struct {
 	mux *Mux
 	// links holds the link to each target that has been dialed, or nil if that has failed at once.
 	links map[string]*link
+	// acceptedAt is when the probe first saw that the host of a target had accepted the present link.
+	acceptedAt map[*link]time.Duration
+	// silentTargets have left an accepted link unanswered for silenceThreshold.
+	silentTargets map[string]bool
 }
+
+// silenceThreshold distinguishes a process that does not answer from a proxy that accepts a connection and closes it.
+const silenceThreshold = time.Second
 
 // NewServiceProbe returns a probe that has dialed no node yet.
 func (m *Mux) NewServiceProbe() *ServiceProbe {
-	return &ServiceProbe{mux: m, links: map[string]*link{}}
+	return &ServiceProbe{mux: m, links: map[string]*link{}, acceptedAt: map[*link]time.Duration{}, silentTargets: map[string]bool{}}
 }
 
 // CollectIDs continues the probe, and returns the ids by the name of the node that stores them. isComplete says that each dialed node
@@ -140,6 +150,32 @@ func (p *ServiceProbe) CollectIDs() (ids map[string]directory.ServiceID, isCompl
 		}
 	}
 	return ids, isComplete
+}
+
+// ListSilentNodes follows CollectIDs, and returns the sorted targets whose host has accepted a connection, but which have not answered.
+// A target stays silent between two dials, until it answers or refuses one.
+func (p *ServiceProbe) ListSilentNodes() (targets []string) {
+	m := p.mux
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	observer, _ := m.network.(base.DialObserver)
+	now, acceptedAt := m.options.Scheduler.Now().Monotonic, map[*link]time.Duration{}
+	for _, target := range slices.Sorted(maps.Keys(p.links)) {
+		l := p.links[target]
+		if l == nil || l.isClosed || l.hasExpectedID {
+			continue
+		}
+		isAccepted := l.conn != nil || observer != nil && observer.HasAcceptedDial(l.dialedTarget)
+		if isAccepted {
+			acceptedAt[l] = cmp.Or(p.acceptedAt[l], now)
+			p.silentTargets[target] = p.silentTargets[target] || now-acceptedAt[l] >= silenceThreshold
+		}
+		if isAccepted || p.silentTargets[target] {
+			targets = append(targets, target)
+		}
+	}
+	p.acceptedAt = acceptedAt
+	return targets
 }
 
 func (p *ServiceProbe) askNode(target, service string) {

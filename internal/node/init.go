@@ -13,7 +13,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/mux"
 )
 
-// probeTimeout is how long InitService waits for the nodes of other services that neither answer nor refuse a connection.
+// probeTimeout is how long InitService waits for the nodes of other services whose hosts neither accept nor refuse a connection.
 const probeTimeout = 2 * time.Second
 
 // InitOptions configures InitService.
@@ -35,6 +35,8 @@ type initCall struct {
 	foundersPresentTime time.Duration
 	// conflict names a node that stores another id. It ends the call only once the node knows that it cannot join that id.
 	conflict error
+	// silentNodes are the nodes of other services that have accepted a connection and not answered. They may store an id.
+	silentNodes []string
 	// mayCreateInstances is set once checkInstancesAreNew has succeeded.
 	mayCreateInstances bool
 	// savedID is the latest id that every node has reported as saved.
@@ -66,6 +68,9 @@ func (n *Node) InitService(ctx context.Context, options InitOptions) (lock *dire
 		return lock, refusal
 	case call.conflict != nil:
 		return nil, call.conflict
+	case len(call.silentNodes) > 0:
+		return nil, fmt.Errorf("%w; these nodes may know service %s by another id, and accept a connection but have not answered: %s. "+
+			"Repeat the command once they answer or are stopped", err, n.options.Self.Service, formatNames(call.silentNodes))
 	}
 	var unresponsive []string
 	if n.update(func() { unresponsive = n.members.listUnresponsiveTargets() }); len(unresponsive) > 0 {
@@ -229,7 +234,7 @@ func (n *Node) checkReplacement(id directory.ServiceID) error {
 // that only reports or extends lock.
 func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs []directory.ServiceID) (isApproved bool, _ error) {
 	service, replacedID := n.options.Self.Service, call.options.ReplacedID
-	if lock != nil && (replacedID == 0 || slices.Contains(lock.Replaces, replacedID)) {
+	if call.silentNodes = nil; lock != nil && (replacedID == 0 || slices.Contains(lock.Replaces, replacedID)) {
 		return true, nil
 	}
 	ids, isComplete := call.probe.CollectIDs()
@@ -246,7 +251,8 @@ func (n *Node) checkStoredIDs(call *initCall, lock *directory.Lock, replacedIDs 
 				node, service, id)
 		}
 	}
-	isApproved = isComplete || n.getTime()-call.startTime >= probeTimeout
+	call.silentNodes = call.probe.ListSilentNodes()
+	isApproved = isComplete || n.getTime()-call.startTime >= probeTimeout && len(call.silentNodes) == 0
 	if isApproved && lock != nil && !slices.Contains(slices.Collect(maps.Values(ids)), replacedID) {
 		return false, base.Errorf(base.CodeInvalidArgument,
 			"the lock of service %s has id %s, and no node that responds stores the id %s that is to be replaced",

@@ -25,6 +25,9 @@ func (m *Machine) inheritRun(r *run) {
 	m.editRun(r)
 	r.Inherited = true
 	if r.State.IsFinal() {
+		if m.recovery != nil {
+			m.recovery.NoteUnacknowledgedRun(&r.RunRecord)
+		}
 		return
 	}
 	if m.recovery != nil {

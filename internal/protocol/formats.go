@@ -54,6 +54,7 @@ func (m *Machine) advanceFormat() {
 	if version := m.getMaxFormat(); !m.hasFormat(version) {
 		m.formatVersion.Set(&m.transaction.undo, version)
 		m.storage.RaiseFormat(version)
+		m.checkedDirectory.Set(&m.transaction.undo, nil) // The new format may store more of it.
 		m.forceCommit()
 	}
 }

@@ -39,6 +39,10 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	previous, meta := m.meta.Incarnation, m.editMeta()
 	meta.Incarnation = Succession{Generation: m.getMinGeneration(m.self.Name) + 1, Predecessors: meta.Predecessors}.DrawIncarnation(m.random)
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
+	meta.RemovalsBeforeLoss = meta.KnownRemovals
+	if m.hasFormat(record.Format9) && m.recovery.GetReason() == "" {
+		meta.RecoveryCause, meta.WasReplicaAtLoss = meta.Fence, m.recovery.IsReplica()
+	}
 	meta.Shards = record.ShardState{IsTracked: true} // The backup may precede a shard move of release b445def9.
 	m.fencing.RequireConfirmations(nil)              // The new incarnation has no commit to lose.
 	m.skipLostTicks()

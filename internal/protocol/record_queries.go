@@ -12,6 +12,9 @@ import (
 
 // This file answers the record queries of a peer that recovers.
 
+// maxDigestedBytes ends a page once that many bytes of responses have been read for its digests.
+const maxDigestedBytes = 4 << 20
+
 // receiveRecordQuery reads one batch of records, so a peer's recovery does not stall this instance.
 func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 	if !s.isEstablished() {
@@ -45,7 +48,11 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 			break
 		}
 	}
+	digestedBytes := 0
 	for index := range calls {
+		if page.Next != 0 && calls[index].ID.Counter > page.Next {
+			break
+		}
 		if stored := &calls[index]; isListed(stored.Channel) && stored.State >= base.StateInDoubt {
 			if binding := m.getBinding(stored); binding.Sequence != 0 {
 				page.Calls = append(page.Calls, wire.RetainedCall{
@@ -53,13 +60,38 @@ func (m *Machine) receiveRecordQuery(s *session, query *wire.RecordQuery) {
 					CallID: stored.ID, Method: stored.Method, State: stored.State, RunID: stored.RunID,
 				})
 				appendTags(s, page, stored.ID, record.EncodeCallTags(stored.GetOptions()))
+				digestedBytes += m.appendResponseDigest(s, page, stored)
 			}
+		}
+		if digestedBytes > maxDigestedBytes {
+			page.Next = calls[index].ID.Counter
 		}
 	}
 	if page.Next == 0 {
 		page.Summary = m.buildRecordSummary(s.peer)
 	}
 	m.sendAfterCommit(s, page)
+}
+
+// appendResponseDigest follows each element of page.Calls, and returns the size of the response that it has read.
+func (m *Machine) appendResponseDigest(s *session, page *wire.RecordPage, stored *record.CallRecord) (byteCount int) {
+	if !s.hasVersion7() {
+		return 0
+	}
+	var digest uint64
+	if stored.State == base.StateDone && !stored.IsPurged {
+		digest, byteCount = m.computeResponseDigest(stored.ID.Counter, stored.Response), stored.Response.Size()
+	}
+	page.ResponseDigests = append(page.ResponseDigests, digest)
+	return byteCount
+}
+
+// computeResponseDigest returns 0 after a storage failure.
+func (m *Machine) computeResponseDigest(id base.RecordID, response record.Payload) uint64 {
+	if !response.Load(m.storage, id, record.ResponseSlot) {
+		return 0
+	}
+	return wire.ComputeResponseDigest(response.Data)
 }
 
 // getBinding returns how the callee knows a call that has a channel.

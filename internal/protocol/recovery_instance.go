@@ -14,6 +14,9 @@ func (i recoveryInstance) GetDirectory() *directory.Snapshot { return i.machine.
 func (i recoveryInstance) ListPeerNames() []string { return listKeys(i.machine.peers) }
 
 func (i recoveryInstance) ListChannels(peer string) (channels []*record.ChannelRecord) {
+	if i.machine.peers[peer] == nil {
+		return nil
+	}
 	for _, ch := range i.machine.peers[peer].channels {
 		channels = append(channels, &ch.ChannelRecord)
 	}
@@ -41,6 +44,13 @@ func (i recoveryInstance) ListCallsInDoubt() (calls []*record.CallRecord) {
 
 func (i recoveryInstance) ReadCall(id base.CallID) (record.CallRecord, error) {
 	return i.machine.ReadCall(&Draft{}, id)
+}
+
+func (i recoveryInstance) ComputeResponseDigest(run *record.RunRecord) uint64 {
+	if run.IsPurged {
+		return 0
+	}
+	return i.machine.computeResponseDigest(run.ID, run.Response)
 }
 
 func (i recoveryInstance) ListRecords(after base.RecordID) ([]record.CallRecord, []record.RunRecord, base.RecordID) {

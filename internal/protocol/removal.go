@@ -37,7 +37,8 @@ func (p *peer) getSeenDrain() wire.DrainState {
 	return p.getLiveRecord().Drain
 }
 
-// storeRemovedPeers records which drained peers a new directory omits. A recovery then knows that their drain was not undone.
+// storeRemovedPeers records which drained peers a new directory omits, and the removals in its locks. A recovery then knows that
+// the lost commits had no calls with those instances.
 func (m *Machine) storeRemovedPeers() {
 	if m.checkedDirectory.Get() == m.directory {
 		return
@@ -47,6 +48,14 @@ func (m *Machine) storeRemovedPeers() {
 		if _, isListed := m.directory.GetInstance(ch.Peer); !isListed && !ch.Retired && ch.Drain == wire.Drained {
 			m.storeDrainState(ch, wire.DrainedAndRemoved)
 		}
+	}
+	var removals []record.RemovalDigest
+	for _, lock := range m.directory.ListLocksWithRemovals() {
+		removals = append(removals, record.ComputeRemovalDigest(lock))
+	}
+	if m.hasFormat(record.Format9) && !slices.Equal(removals, m.meta.KnownRemovals) {
+		m.editMeta().KnownRemovals = removals
+		m.forceCommit()
 	}
 }
 

@@ -32,9 +32,17 @@ func (n *network) connectPeer(ctx context.Context, peer, address string) error {
 	if err != nil {
 		return err
 	}
+	n.acceptedDials.Store(peer, outbound)
+	defer n.acceptedDials.CompareAndDelete(peer, outbound)
 	defer context.AfterFunc(ctx, outbound.resetIfUnanswered)()
 	established := &connection{socket: outbound, startTask: n.startTask, largeFrames: n.largeFrames, peer: peer, isOutbound: true}
 	return n.openConnection(established, n.runClientHandshake)
+}
+
+// HasAcceptedDial implements base.DialObserver.
+func (n *network) HasAcceptedDial(peer string) bool {
+	_, isAccepted := n.acceptedDials.Load(peer)
+	return isAccepted
 }
 
 // AbandonDial implements base.Network. It is also called once peer's own dial has delivered a frame. A

@@ -101,6 +101,12 @@ func newSampleFrame() Frame {
 			&Status{Sequence: 9, CallID: id, RunID: 40, Counter: 3, State: base.StateFailed, HasNoEffect: true, RecordsStarts: true},
 			&EffectQuery{CallID: id, Origin: base.CallID{Epoch: 7, Counter: 8}},
 			&EffectReport{CallID: id, State: EffectUndone},
+			&RecordPage{
+				After: 3, Summary: &RecordSummary{CollectedThrough: 2}, ResponseDigests: []uint64{0x0102030405060708},
+				Calls: []RetainedCall{
+					{ChannelTag: 5, Sequence: 9, CallID: id, Method: base.MethodName{Service: "a", Name: "b"}, State: base.StateDone, RunID: 40},
+				},
+			},
 		},
 	}
 }

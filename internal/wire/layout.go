@@ -143,6 +143,8 @@ func newInfrequentMessage(kind messageKind) Message {
 		return &RecordPage{Summary: &RecordSummary{}}
 	case kindTaggedRecordPage:
 		return &RecordPage{Tags: []TaggedCall{}}
+	case kindDigestRecordPage:
+		return &RecordPage{ResponseDigests: []uint64{}}
 	case kindRemovalDrain:
 		return &Drain{IsRemoval: true}
 	case kindBatchProbe:

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -13,6 +15,7 @@ import (
 const (
 	kindLastRecordPage   messageKind = 63
 	kindTaggedRecordPage messageKind = 91
+	kindDigestRecordPage messageKind = 113
 )
 
 // LateResult is the Status of a run of a retired channel. The receiver matches it by its CallID.
@@ -46,6 +49,22 @@ type RecordPage struct {
 	Summary *RecordSummary
 	// Tags is nil unless an element of Runs or Calls has some.
 	Tags []TaggedCall
+	// ResponseDigests is nil, or has ComputeResponseDigest for each element of Calls, or 0 for one without a response. It needs Version7.
+	ResponseDigests []uint64
+}
+
+// GetResponseDigest returns the digest of Calls[index], or 0 if it is not known.
+func (m *RecordPage) GetResponseDigest(index int) uint64 {
+	if m.ResponseDigests == nil {
+		return 0
+	}
+	return m.ResponseDigests[index]
+}
+
+// ComputeResponseDigest never returns 0.
+func ComputeResponseDigest(response []byte) uint64 {
+	sum := sha256.Sum256(response)
+	return max(binary.LittleEndian.Uint64(sum[:]), 1)
 }
 
 // RecordSummary lets the receiver count the calls that no RecordPage has listed.
@@ -91,6 +110,9 @@ func (*LateAck) getKind() messageKind       { return kindLateAck }
 func (*RecordQuery) getKind() messageKind   { return kindRecordQuery }
 
 func (m *RecordPage) getKind() messageKind {
+	if m.ResponseDigests != nil {
+		return kindDigestRecordPage
+	}
 	if m.Tags != nil {
 		return kindTaggedRecordPage
 	}
@@ -121,7 +143,11 @@ func (m *RecordPage) codeFields(c binenc.Coder) binenc.Coder {
 	binenc.Uint(&c, &m.Next)
 	binenc.Slice(&c, &m.Runs, func(c *binenc.Coder, run *LateResult) { *c = run.codeFields(*c) })
 	binenc.Slice(&c, &m.Calls, codeRetainedCall)
-	if m.Tags != nil {
+	hasDigests := m.ResponseDigests != nil
+	if hasDigests {
+		binenc.Slice(&c, &m.ResponseDigests, binenc.Fixed64)
+	}
+	if m.Tags != nil || hasDigests {
 		isLast := m.Summary != nil
 		if c.Bool(&isLast); isLast && c.IsDecoding() {
 			m.Summary = &RecordSummary{}
@@ -183,6 +209,11 @@ func (m *RecordPage) validateFields() error {
 	}
 	for _, tagged := range m.Tags {
 		if err := tagged.Tags.validateLength(); err != nil {
+			return err
+		}
+	}
+	if m.ResponseDigests != nil {
+		if err := checkRange("ResponseDigests length", len(m.ResponseDigests), len(m.Calls), len(m.Calls)); err != nil {
 			return err
 		}
 	}

@@ -25,6 +25,9 @@ func (r *Recovery) NoteNewIncarnation(lossCause string) (reason string) {
 	return r.reason.Get()
 }
 
+// GetReason returns the latest result of NoteNewIncarnation, also from an unfinished recovery, or "".
+func (r *Recovery) GetReason() string { return r.reason.Get() }
+
 // StartCatchUp begins phase 2, or begins it again. It follows PrepareCatchUp.
 func (r *Recovery) StartCatchUp() {
 	r.isCatchingUp.Set(r.log, true)

@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -37,12 +39,14 @@ func (c *peerCoverage) addListed(binding record.Binding) {
 // noteCoverage takes a page of the peer of scan.
 func (r *Recovery) noteCoverage(scan *Scan, page *wire.RecordPage) {
 	for _, retained := range page.Calls {
-		if !r.hasReceived(scan.Peer, retained) {
-			scan.addListed(record.Binding{ChannelTag: retained.ChannelTag, Sequence: retained.Sequence})
+		binding := record.Binding{ChannelTag: retained.ChannelTag, Sequence: retained.Sequence}
+		if delete(r.unmatchedRuns, binding); !r.hasReceived(scan.Peer, retained) {
+			scan.addListed(binding)
 		}
 	}
 	for index := range page.Runs {
 		binding := record.Binding{ChannelTag: page.Runs[index].ChannelTag, Sequence: page.Runs[index].Status.Sequence}
+		delete(r.unmatchedCalls, binding)
 		if !slices.ContainsFunc(r.instance.ListChannels(scan.Peer), func(ch *record.ChannelRecord) bool {
 			return ch.ComputeOutgoingTag(r.meta.Incarnation) == binding.ChannelTag && binding.Sequence <= ch.LastSequence
 		}) {
@@ -58,11 +62,14 @@ func (r *Recovery) listUnaccountedPeriods(now base.WallTime) []base.UnaccountedP
 	if len(r.meta.Predecessors) == 0 {
 		return periods
 	}
-	for _, peer := range r.instance.ListPeerNames() {
+	removedPeers := r.findRemovedPeers()
+	peers := slices.AppendSeq(slices.Clone(r.instance.ListPeerNames()), maps.Keys(removedPeers))
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
 		period := base.UnaccountedPeriod{Peer: peer, From: r.lastRecordAt.Time(), Until: now.Time()}
-		switch scan, live := r.scansByPeer[peer], r.findLiveChannel(peer); {
+		switch scan := r.scansByPeer[peer]; {
 		case scan == nil:
-			if peer != r.self.Name && live != nil && live.Drain != wire.DrainedAndRemoved { // The lost commits may have seen a drain undone.
+			if peer != r.self.Name && r.mayHaveMetUnlistedPeer(peer, removedPeers[peer]) {
 				period.Reason = "it is not in the directory"
 			}
 		case !scan.IsListed(): // UnreachablePeers has it.
@@ -71,7 +78,7 @@ func (r *Recovery) listUnaccountedPeriods(now base.WallTime) []base.UnaccountedP
 		case scan.summary == nil:
 			period.Reason = "it has not reported whether it has deleted records"
 		default:
-			if period.MaxCalls = scan.countDeletedCalls(r.instance.ListChannels(peer)); period.MaxCalls > 0 {
+			if period.MaxCalls = r.countDeletedCalls(scan); period.MaxCalls > 0 {
 				period.Reason = "it has deleted the records, because its retention has ended"
 				if until := scan.summary.CollectedUntil; until != 0 {
 					period.Until = until.Time()
@@ -83,6 +90,32 @@ func (r *Recovery) listUnaccountedPeriods(now base.WallTime) []base.UnaccountedP
 		}
 	}
 	return periods
+}
+
+// findRemovedPeers returns the lock that names each removed instance.
+func (r *Recovery) findRemovedPeers() map[string]*directory.Lock {
+	locks := map[string]*directory.Lock{}
+	for _, lock := range r.instance.GetDirectory().ListLocksWithRemovals() {
+		for _, name := range lock.Removed {
+			locks[name] = lock
+		}
+	}
+	return locks
+}
+
+// mayHaveMetUnlistedPeer reports whether nothing proves that peer had left before the lost commits. lock has its removal, or is nil.
+// Only what the database had stored before its latest recovery counts, since it learns of each removal when it runs again.
+func (r *Recovery) mayHaveMetUnlistedPeer(peer string, lock *directory.Lock) bool {
+	if lock != nil && slices.Contains(r.meta.RemovalsBeforeLoss, record.ComputeRemovalDigest(lock)) {
+		return false
+	}
+	channels := r.instance.ListChannels(peer)
+	for _, ch := range slices.Backward(channels) {
+		if ch.Predecessor != 0 { // The lost commits may have seen a drain undone, or the successor of a retired peer.
+			return ch.Drain != wire.DrainedAndRemoved && (lock != nil || r.findLiveChannel(peer) != nil)
+		}
+	}
+	return lock != nil || r.findLiveChannel(peer) != nil
 }
 
 // hasReplacedDatabase reports whether the peer has had an earlier incarnation, which may have ended after the last commit
@@ -99,11 +132,12 @@ func (s *Scan) hasReplacedDatabase(channels []*record.ChannelRecord) bool {
 }
 
 // countDeletedCalls returns an upper bound of the calls of the lost commits whose records the peer has deleted. That includes
-// those of abandoned runs, which no longer count as received, since the lost commits may have finished them.
-func (s *Scan) countDeletedCalls(channels []*record.ChannelRecord) (count uint64) {
+// those of abandoned runs, which no longer count as received, since the lost commits may have finished them, and those whose
+// sequence only an unmatched record has.
+func (r *Recovery) countDeletedCalls(s *Scan) (count uint64) {
 	for _, remote := range s.summary.Channels {
 		var local record.ChannelRecord
-		for _, ch := range channels {
+		for _, ch := range r.instance.ListChannels(s.Peer) {
 			if ch.Incarnation == s.hello.Incarnation && ch.Predecessor == remote.Incarnation {
 				local = *ch
 			}
@@ -111,8 +145,11 @@ func (s *Scan) countDeletedCalls(channels []*record.ChannelRecord) (count uint64
 		if s.summary.CollectedThrough <= local.Position.Commit {
 			continue
 		}
-		knownIncoming := local.Received.Count() + uint64(len(s.listed[wire.ComputeChannelTag(s.hello.Incarnation, remote.Incarnation)]))
-		knownOutgoing := uint64(local.LastSequence) + uint64(len(s.listed[wire.ComputeChannelTag(remote.Incarnation, s.hello.Incarnation)]))
+		incomingTag := wire.ComputeChannelTag(s.hello.Incarnation, remote.Incarnation)
+		outgoingTag := wire.ComputeChannelTag(remote.Incarnation, s.hello.Incarnation)
+		knownIncoming := local.Received.Count() + uint64(len(s.listed[incomingTag]))
+		knownOutgoing := uint64(local.LastSequence) + uint64(len(s.listed[outgoingTag]))
+		count += countBindings(r.unmatchedRuns, incomingTag, remote.LastSent) + countBindings(r.unmatchedCalls, outgoingTag, remote.LastReceived)
 		count += max(uint64(remote.LastSent), knownIncoming) - knownIncoming + max(uint64(remote.LastReceived), knownOutgoing) - knownOutgoing
 	}
 	return count
@@ -127,11 +164,11 @@ type CallRisk struct {
 // AssessRisks returns, for each call that the recovery leaves in doubt, whether a run of it can be missing from the peers' lists,
 // or can be in them under another id.
 func (r *Recovery) AssessRisks(now base.WallTime) (assessed []CallRisk) {
-	risks := map[string]record.Risk{}
+	risks, removedPeers := map[string]record.Risk{}, r.findRemovedPeers()
 	for _, period := range r.listUnaccountedPeriods(now) {
 		listed, _ := r.instance.GetDirectory().GetInstance(period.Peer)
 		live := cmp.Or(r.findLiveChannel(period.Peer), &record.ChannelRecord{})
-		risks[cmp.Or(listed.Service, live.Service)] = record.RiskOfLostRun
+		risks[cmp.Or(listed.Service, live.Service, cmp.Or(removedPeers[period.Peer], &directory.Lock{}).Service)] = record.RiskOfLostRun
 	}
 	for _, scan := range r.scans {
 		// That includes a retired peer, since the lost commits may have met its successor.
@@ -142,11 +179,8 @@ func (r *Recovery) AssessRisks(now base.WallTime) (assessed []CallRisk) {
 	divergentMethods := r.findDivergentMethods()
 	for _, c := range r.instance.ListCallsInDoubt() {
 		risk, hasNoEvidence := risks[c.Method.Service], c.Risk == record.NoRisk || c.Risk == record.RiskOfUnlistedRun
-		// The repetition of a finished recovery has new evidence only for the calls whose callee that one did not reach.
-		isUndecided := r.reason.Get() != "" || c.Risk == record.RiskOfUnlistedRun
-		// A backup can follow the incomplete recovery of a forced replica, whose only trace is that risk.
-		mayBeUncommitted := r.isReplica || r.isBackup && c.Risk == record.RiskOfUnlistedRun
-		if risk != record.RiskOfUnlistedRun && isUndecided && mayBeUncommitted && divergentMethods[c.Method.String()] {
+		mayHaveDuplicate := risk == record.RiskOfLostRun || divergentMethods[c.Method.String()]
+		if risk != record.RiskOfUnlistedRun && mayHaveDuplicate && r.mayBeUncommitted(c, false) {
 			risk = record.RiskOfDuplicate
 		}
 		if c.Inherited && !c.Method.IsTimer() && hasNoEvidence {

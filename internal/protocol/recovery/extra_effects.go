@@ -15,6 +15,12 @@ type divergence struct {
 	runsWithoutEffect map[record.Binding]bool
 	// callsWithoutEffect has the peers' calls to this instance that are failed or cancelled.
 	callsWithoutEffect map[base.CallID]bool
+	// unacknowledgedRuns are the only local runs whose call can have the result of another run.
+	unacknowledgedRuns map[record.Binding]unacknowledgedRun
+	// unmatchedCalls and unmatchedRuns have the records that may be missing from the lost history, and that no peer has listed.
+	unmatchedCalls, unmatchedRuns map[record.Binding]bool
+	// mayHaveUncommittedRuns is false for a backup, also when its recovery is repeated.
+	mayHaveUncommittedRuns bool
 	// openRuns are the peers' open runs of calls in doubt, which the result of another run may yet settle.
 	openRuns []PeerRun
 	// lastRecordAt is when the latest call or run of an earlier incarnation in this database was created, or 0.
@@ -74,13 +80,23 @@ func (r *Recovery) scanRecords(visitCall func(*record.CallRecord), visitRun func
 // loadLocalOutcomes also repeats the findings of an earlier recovery, which may have died before its report. isLost says
 // that the current incarnation is about to be replaced.
 func (r *Recovery) loadLocalOutcomes(isLost bool) {
-	r.divergence = divergence{runsWithoutEffect: map[record.Binding]bool{}, callsWithoutEffect: map[base.CallID]bool{}}
+	r.divergence = divergence{
+		runsWithoutEffect: map[record.Binding]bool{}, callsWithoutEffect: map[base.CallID]bool{},
+		unacknowledgedRuns: map[record.Binding]unacknowledgedRun{}, unmatchedCalls: map[record.Binding]bool{}, unmatchedRuns: map[record.Binding]bool{},
+		mayHaveUncommittedRuns: r.isReplica && (isLost || r.reason.Get() != "") || !isLost && r.meta.WasReplicaAtLoss,
+	}
 	noteRecord := func(id record.ChannelID, createdAt base.WallTime) {
 		if id != 0 && (isLost || r.instance.GetChannel(id).Predecessor != 0) {
 			r.lastRecordAt = max(r.lastRecordAt, createdAt)
 		}
 	}
-	r.scanRecords(func(stored *record.CallRecord) { noteRecord(stored.Channel, stored.CreatedAt) }, func(stored *record.RunRecord) {
+	r.scanRecords(func(stored *record.CallRecord) {
+		noteRecord(stored.Channel, stored.CreatedAt)
+		r.noteUnacknowledgedCall(stored, isLost)
+	}, func(stored *record.RunRecord) {
+		if stored.Inherited && stored.State.IsFinal() {
+			r.NoteUnacknowledgedRun(stored)
+		}
 		if noteRecord(stored.Channel, stored.CreatedAt); stored.Abandoned {
 			r.NoteAbandonedRun(stored)
 		}

@@ -38,6 +38,8 @@ type Instance interface {
 	// ListCallsInDoubt is sorted by record id.
 	ListCallsInDoubt() []*record.CallRecord
 	ReadCall(id base.CallID) (record.CallRecord, error)
+	// ComputeResponseDigest returns wire.ComputeResponseDigest of the response of run, or 0 if that is purged.
+	ComputeResponseDigest(run *record.RunRecord) uint64
 	// ListRecords returns one batch of the records with an id above after. last is the after of the next batch, or 0 at the end.
 	ListRecords(after base.RecordID) (calls []record.CallRecord, runs []record.RunRecord, last base.RecordID)
 	// ContainsPosition reports whether position is in the local history. ok is false after a storage failure.
@@ -139,6 +141,9 @@ func (r *Recovery) FindScan(peer string) *Scan {
 	return nil
 }
 
+// IsReplica reports whether the database was last trusted in a group, or is the backup of a forced replica.
+func (r *Recovery) IsReplica() bool { return r.isReplica }
+
 // IsCatchingUp reports whether phase 2 has begun.
 func (r *Recovery) IsCatchingUp() bool { return r.isCatchingUp.Get() }
 
@@ -190,7 +195,7 @@ func (r *Recovery) ReceivePage(peer string, page *wire.RecordPage, applyRun func
 	for index := range page.Runs {
 		applyRun(&page.Runs[index])
 	}
-	for _, retained := range page.Calls {
+	for index, retained := range page.Calls {
 		entry := newEntry(retained.CallID, retained.Method, peer, r.self.Name, retained.State)
 		switch {
 		case retained.State == base.StateInDoubt:
@@ -199,6 +204,9 @@ func (r *Recovery) ReceivePage(peer string, page *wire.RecordPage, applyRun func
 			r.callsWithoutEffect[retained.CallID] = true
 		case !r.hasEffect(peer, retained):
 			r.addChannelFinding(findingLostEffect, retained.ChannelTag, entry)
+		case r.hasOtherResponse(retained, page.GetResponseDigest(index)):
+			r.addChannelFinding(findingLostEffect, retained.ChannelTag, entry)
+			r.addChannelFinding(findingExtraEffect, retained.ChannelTag, entry)
 		}
 	}
 	r.notePageTags(page)

@@ -14,20 +14,23 @@ func countIf(isTrue bool) int {
 	return 0
 }
 
+// hasEffectOfOtherRun reports whether the only effect of a done call is not the one that its response names.
+func hasEffectOfOtherRun(o outcome, effects []effect) bool {
+	return o.State == stateDone && len(effects) == 1 && o.Receipt != receipt{effects[0].Instance, effects[0].Sequence, effects[0].Value}
+}
+
 func checkEffects(c *checker) {
 	for _, call := range c.Calls {
 		effects, last := c.getEffects(call.Method, call.Request.Key), call.getLastOutcome()
-		if len(effects) == 0 && last.State == stateDone && len(c.ServiceRestores) > 0 && call.Method != bookMethod.String() {
+		lacksEffect := len(effects) == 0 && last.State == stateDone || hasEffectOfOtherRun(last, effects)
+		if lacksEffect && len(c.ServiceRestores) > 0 && call.Method != bookMethod.String() {
 			continue // checkRestoreReports decides.
 		}
 		if last.State == stateInDoubt {
 			c.assertTrue(len(c.ServiceRestores) > 0, "%s %s is in doubt without a lost majority", call.Method, call.ID)
 			continue
 		}
-		isValid := len(effects) == countIf(last.State == stateDone)
-		if isValid && last.State == stateDone {
-			isValid = last.Receipt == receipt{effects[0].Instance, effects[0].Sequence, effects[0].Value}
-		}
+		isValid := len(effects) == countIf(last.State == stateDone) && !hasEffectOfOtherRun(last, effects)
 		c.assertTrue(isValid, "%s %s has the outcome %+v and the effects %+v", call.Method, call.Request.Key, last, effects)
 		hasCause := call.IsCancelRequested || call.Termination != "" || !call.Request.FailsUntil.IsZero() || last.State == stateRolledBack
 		if !hasCause && call.Outcome.State != stateDone || last.WasInDoubt && len(c.ServiceRestores) == 0 {

@@ -34,7 +34,12 @@ func checkRestoreReports(c *checker) {
 		if accounts[call.Request.Key] = call.Request.Account; call.Method == bookMethod.String() {
 			continue // Its effect is in PostgreSQL.
 		}
-		isLost := call.Outcome.State == stateDone && len(c.getEffects(call.Method, call.Request.Key)) == 0
+		effects := c.getEffects(call.Method, call.Request.Key)
+		isReplaced := hasEffectOfOtherRun(call.getLastOutcome(), effects)
+		isLost := call.Outcome.State == stateDone && len(effects) == 0 || isReplaced
+		if isReplaced {
+			assertFinding(true, findingExtraEffect, call.ID, call.Method, call.Request.Account)
+		}
 		assertFinding(isLost, findingLostEffect, call.ID, call.Method, call.Request.Account)
 		if restore, isReported := restores[findingKey{findingLostEffect, call.ID}]; isReported {
 			age := restore.LossStart.Sub(call.Outcome.SeenAt)

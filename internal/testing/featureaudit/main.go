@@ -65,7 +65,7 @@ func runScenarios(names []string) (err error) {
 		allNames = append(allNames, s.name)
 	}
 	if len(names) == 0 {
-		names = slices.DeleteFunc(allNames, func(name string) bool { return scenarios[findScenario(name)].isKnownToFail })
+		names = allNames
 	} else if index := slices.IndexFunc(names, func(name string) bool { return findScenario(name) < 0 }); index >= 0 {
 		return fmt.Errorf("the scenario %q is not one of %v", names[index], allNames)
 	}

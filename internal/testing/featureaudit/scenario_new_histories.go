@@ -30,7 +30,7 @@ func runNewHistoryScenario(d *driver) {
 }
 
 // runForcedTailScenario forces replicas that callers still reached while they had no majority. Their logs end with runs that were never
-// committed, of calls that the lost majority has run too. It fails because of a known issue: the report omits those calls.
+// committed, of calls that the lost majority has run too. The report must list each one whose caller has another response.
 func runForcedTailScenario(d *driver) {
 	createDirectoryArchive(d)
 	d.runLosses(func() { d.forceRemainingReplicas(d.listNodes(calleeService)) })

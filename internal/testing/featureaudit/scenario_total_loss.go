@@ -27,9 +27,10 @@ type finding struct {
 }
 
 const (
-	findingLostEffect = "lost_effect"
-	findingLostCall   = "lost_call"
-	findingInDoubt    = "in_doubt"
+	findingLostEffect  = "lost_effect"
+	findingExtraEffect = "extra_effect"
+	findingLostCall    = "lost_call"
+	findingInDoubt     = "in_doubt"
 )
 
 // runTotalLossScenario loses all disks of calleeService four times.

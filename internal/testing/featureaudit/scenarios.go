@@ -10,8 +10,6 @@ type scenario struct {
 	promises []promiseName
 	// needsIdleCPU is set if the verdicts depend on latencies.
 	needsIdleCPU bool
-	// isKnownToFail is set if the scenario runs only when it is named.
-	isKnownToFail bool
 }
 
 func newScenario(name string, callee layout, run func(*driver), promises ...promiseName) scenario {
@@ -41,7 +39,7 @@ var scenarios = []scenario{
 	newScenario("pause-retire", layout{3, 0, 1}, runRetireScenario, promisePause),
 	newScenario("old-formats", layout{3, 4, 3}, runOldFormatsScenario, promiseOldFormats, promiseRateLimit, promiseRestoreTime),
 	newScenario("tenants", layout{3, 16, 3}, runTenantScenario, promiseRateLimit, promiseTurns),
-	{name: "forced-tail", layout: layout{3, 12, 3}, run: runForcedTailScenario, promises: []promiseName{promiseEffects}, isKnownToFail: true},
+	newScenario("forced-tail", layout{3, 12, 3}, runForcedTailScenario, promiseEffects),
 	{
 		name: "backlog", layout: layout{3, 16, 3}, run: newBacklogScenario(hotAccount), needsIdleCPU: true,
 		promises: []promiseName{promiseRateLimit, promiseRateUse, promiseStartTime, promiseStartTimeUnderKills},

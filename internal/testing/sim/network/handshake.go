@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -81,6 +82,13 @@ func (c *connection) reportOpen() {
 	if c.hasReportedOpen = true; c.isClosed {
 		c.reportClose()
 	}
+}
+
+// HasAcceptedDial implements base.DialObserver.
+func (e *Endpoint) HasAcceptedDial(peer string) bool {
+	return slices.ContainsFunc(e.connections, func(c *connection) bool {
+		return c.isOutbound && c.peer == peer && !c.isClosed && !c.hasReportedOpen
+	})
 }
 
 // AbandonDial implements base.Network.
