@@ -17,6 +17,7 @@ func (n *Node) GetStats() base.NodeStats {
 	stats := base.NodeStats{Node: n.options.Self.Name, Service: n.options.Self.Service, Takeovers: n.takeoverCount}
 	stats.Problem = cmp.Or(n.explainRefusedNodes(), n.explainMembership(), n.explainUnusedFiles(), n.explainFailingDisk(), n.explainHealth(),
 		n.describeFirstStart())
+	stats.Problem = cmp.Or(stats.Problem, n.options.Credentials.ExplainProblem(n.scheduler.Now().Wall.Time()))
 	stats.Membership = n.getMembershipStats()
 	if n.archiver != nil {
 		stats.Archive = new(n.archiver.GetStats())
