@@ -15,6 +15,8 @@ const defaultRecoverTimeout = 5 * time.Second
 //
 //	Timeout time.Duration // bounds the wait for peers that make no progress; default: 5 seconds
 //	Force   bool          // recovers even if no reachable peer proves that commits were lost
+//
+// Only "callkernel restore --in-place" sets its further field Restore.
 type RecoverOptions = base.RecoverOptions
 
 // RecoveryReport is the result of [Recover]. Its lists are complete only if UnreachablePeers and Unaccounted are
@@ -34,6 +36,7 @@ type RecoverOptions = base.RecoverOptions
 //	Unaccounted      []UnaccountedPeriod
 //
 // EarlierLostEffects, EarlierExtraEffects and EarlierLostCalls have the entries of losses from which the database had been recovered before.
+// RestoredUntil, RestoreTime, PrecedesSiblingLoss and NewlyListedPeers let "callkernel restore --in-place" join the reports of a service.
 type RecoveryReport = base.RecoveryReport
 
 // RecoveryEntry is one call in a [RecoveryReport]. Its fields are:

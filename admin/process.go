@@ -234,7 +234,8 @@ func (p *process) RecoverInstance(ctx context.Context, request adminapi.RecoverR
 		return base.RecoveryReport{}, base.Errorf(base.CodeInvalidArgument,
 			"node %s uses Open; stop the process of instance %q, and run 'callkernel recover --database FILE' on its machine", p.name, request.Instance)
 	}
-	report, err := p.node.RecoverInstance(ctx, request.Instance, callkernel.RecoverOptions{Timeout: request.Timeout, Force: request.Force})
+	options := callkernel.RecoverOptions{Timeout: request.Timeout, Force: request.Force, Restore: request.Restore}
+	report, err := p.node.RecoverInstance(ctx, request.Instance, options)
 	if base.GetCode(err) == base.CodeUnaccounted { // The client needs the report, which has the periods.
 		return report, nil
 	}

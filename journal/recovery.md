@@ -135,3 +135,15 @@ A forced replica can have finished a call in an uncommitted log entry, while the
 
 Keeping a digest of every done run would cost memory for each retained call. But a result that the caller has acknowledged is the caller's, so only the runs that were unacknowledged at the
 recovery are kept. Those already had a stored mark, `Inherited`.
+
+## Which loss is the latest
+
+A repeated `restore --in-place` reads the report of each instance that was ever recovered, and has to tell the latest loss from earlier ones.
+
+| Option | Assessment |
+|---|---|
+| Compare the times of the recoveries | It compares the clocks of two nodes, and an interrupted restore recovers the instances of one loss minutes apart |
+| Number the restores | The command would have to read a counter from each sibling and store the next one, and backup files have no installation that could carry it |
+| Use `HasListedRecords` of the channels between siblings | Chosen. A recovery reads only a running sibling, so the replacement of that incarnation is a later loss. It is stored already |
+
+An instance whose recovery never read its sibling counts as part of the latest loss, which lists an effect twice rather than never. Earlier findings stay in the JSON report for the same reason.

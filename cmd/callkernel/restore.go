@@ -109,12 +109,19 @@ func (f *restoreFlags) restoreFiles(ctx context.Context, c *cli, at time.Time) e
 	}
 	restore := servicewide.FileRestore{Reader: reader, Instances: instances, At: at, AllowsEarlier: f.allowsEarlier, Progress: &servicewide.Progress{}}
 	stopProgress := c.showProgress(func() string { return "listing the archive" })
-	totalBytes, err := restore.Plan(ctx)
+	var notices []string
+	var totalBytes int64
+	if c.instanceNames == nil {
+		notices, err = restore.SelectInstancesOfTime(ctx)
+	}
+	if err == nil {
+		totalBytes, err = restore.Plan(ctx)
+	}
 	if stopProgress(); err != nil {
 		return err
 	}
 	stopProgress = c.showProgress(func() string {
-		return fmt.Sprintf("restoring: %d of %d instances, %s of %s", restore.Progress.InstanceCount.Load(), len(instances),
+		return fmt.Sprintf("restoring: %d of %d instances, %s of %s", restore.Progress.InstanceCount.Load(), len(restore.Instances),
 			humanize.IBytes(uint64(min(restore.Progress.ByteCount.Load(), totalBytes))), humanize.IBytes(uint64(totalBytes)))
 	})
 	var files []servicewide.RestoredFile
@@ -128,6 +135,9 @@ func (f *restoreFlags) restoreFiles(ctx context.Context, c *cli, at time.Time) e
 		return errRestoreInterrupted
 	} else if err != nil {
 		return err
+	}
+	for _, notice := range notices {
+		c.printNotice("%s", notice)
 	}
 	for _, file := range files {
 		if file.Warning != "" {

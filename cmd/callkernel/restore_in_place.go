@@ -49,7 +49,7 @@ func (f *restoreFlags) restoreInPlace(ctx context.Context, s *session, at time.T
 	switch {
 	case len(report.UnreachablePeers) > 0:
 		return newExitError(exitUnreachable, "the service runs, but the report lacks the records of each unreachable peer; "+
-			"repeat the command without --at when all are back")
+			"repeat the command when all are back")
 	case len(report.Unaccounted) > 0:
 		return newExitError(exitFailure, "the service runs, but the report is incomplete; compare the business data of each unaccounted period")
 	}
@@ -77,6 +77,9 @@ func printRestoreReport(p *printer, report servicewide.RestoreReport) {
 	}
 	p.printLine("")
 	p.printLine("Service %s runs. Findings of lost or doubtful calls: %d.", report.Service, len(report.Calls))
+	if count := len(report.EarlierCalls); count > 0 {
+		p.printLine("Findings of earlier losses, which their reports have had: %d. --json lists them as earlier_calls.", count)
+	}
 	p.printLine("Work after the restored time that no other service has seen is lost, and in no list.")
 }
 

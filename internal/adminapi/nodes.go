@@ -71,6 +71,8 @@ type RecoverRequest struct {
 	Instance string        `json:"instance"`
 	Timeout  time.Duration `json:"timeout_ns,omitzero"`
 	Force    bool          `json:"force,omitzero"`
+
+	Restore *base.RestoreOptions `json:"restore,omitzero"`
 }
 
 // NodeStatus is one node's answer.

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/database"
+	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/store"
 )
 
 // maxClockDifference is the age of a mark from which CheckHasNoWriter does not wait for a further one.
@@ -50,7 +53,9 @@ func (r *Reader) Download(ctx context.Context, target Target, path string, byteC
 		return Download{}, err
 	}
 	totalBytes.Store(plan.Bytes)
-	_, err = r.Restore(ctx, plan, path, func(added int64) { byteCount.Add(added) })
+	_, err = r.restoreAndMark(ctx, plan, path, func(added int64) { byteCount.Add(added) }, func(writer database.Querier) error {
+		return store.MarkAsDownload(writer, record.ArchiveOrigin{At: target.At, CompleteUntil: plan.CompleteUntil})
+	})
 	result := Download{CompleteUntil: plan.CompleteUntil.UTC(), Warning: plan.Warning}
 	if err != nil || target.At.IsZero() {
 		return result, err

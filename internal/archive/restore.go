@@ -28,6 +28,7 @@ type restoration struct {
 	plan        *Plan
 	path        string
 	addProgress func(byteCount int64)
+	markFile    func(database.Querier) error
 	// rebuilder is nil until the first part has been read.
 	rebuilder *database.Rebuilder
 	position  database.Position
@@ -39,7 +40,14 @@ var errDamagedBase = errors.New("a base copy is unusable")
 // Restore writes the state of plan to path, as a synced backup that replaces any file there. It returns the position of its last
 // commit. After an error, no file is left. addProgress must be safe for concurrent use, and its arguments add up to about Plan.Bytes.
 func (r *Reader) Restore(ctx context.Context, plan *Plan, path string, addProgress func(byteCount int64)) (database.Position, error) {
-	attempt := &restoration{reader: r, plan: plan, path: path, addProgress: addProgress}
+	return r.restoreAndMark(ctx, plan, path, addProgress, store.MarkAsEarlierState)
+}
+
+// restoreAndMark is Restore with the edit that makes the file a backup.
+func (r *Reader) restoreAndMark(
+	ctx context.Context, plan *Plan, path string, addProgress func(byteCount int64), markFile func(database.Querier) error,
+) (database.Position, error) {
+	attempt := &restoration{reader: r, plan: plan, path: path, addProgress: addProgress, markFile: markFile}
 	err := attempt.writeDatabase(ctx)
 	if err == nil {
 		return attempt.position, nil
@@ -56,7 +64,7 @@ func (r *Reader) Restore(ctx context.Context, plan *Plan, path string, addProgre
 	if err != nil {
 		return database.Position{}, err
 	}
-	return r.Restore(ctx, earlier, path, addProgress)
+	return r.restoreAndMark(ctx, earlier, path, addProgress, markFile)
 }
 
 func (r *restoration) writeDatabase(ctx context.Context) error {
@@ -69,7 +77,7 @@ func (r *restoration) writeDatabase(ctx context.Context) error {
 		return err
 	}
 	r.position.Checksum = r.rebuilder.GetChecksum()
-	if err := r.rebuilder.Finish(store.MarkAsEarlierState); err != nil {
+	if err := r.rebuilder.Finish(r.markFile); err != nil {
 		return fmt.Errorf("verify the restored database of instance %s: %w", r.plan.target.Instance, err)
 	}
 	return nil

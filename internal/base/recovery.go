@@ -8,6 +8,8 @@ type RecoverOptions struct {
 	Timeout time.Duration
 	// Force takes a new incarnation even if no reachable peer proves that commits were lost.
 	Force bool
+	// Restore is nil, or the options of the restore in place that asks for the recovery. A database of another time is then refused.
+	Restore *RestoreOptions
 }
 
 // RecoveryReport is the result of a recovery. Its lists are complete only if UnreachablePeers and Unaccounted are empty.
@@ -39,6 +41,14 @@ type RecoveryReport struct {
 	EarlierLostEffects  []RecoveryEntry `json:"earlier_lost_effects"`
 	EarlierExtraEffects []RecoveryEntry `json:"earlier_extra_effects"`
 	EarlierLostCalls    []RecoveryEntry `json:"earlier_lost_calls"`
+	// RestoredUntil is the time until which a database that a restore in place has downloaded has every commit, and otherwise zero.
+	// RestoreTime is the time that this restore has requested, or zero for the end of the archive.
+	RestoredUntil time.Time `json:"restored_until,omitzero"`
+	RestoreTime   time.Time `json:"restore_time,omitzero"`
+	// PrecedesSiblingLoss says that another instance of the service has been replaced since an earlier report of this recovery has read it.
+	PrecedesSiblingLoss bool `json:"precedes_sibling_loss,omitzero"`
+	// NewlyListedPeers are the peers whose records the repetition of a finished recovery has read for the first time.
+	NewlyListedPeers []string `json:"newly_listed_peers,omitzero"`
 }
 
 // UnaccountedPeriod is a time in which calls between the instance and Peer may have been lost without a record on either side.

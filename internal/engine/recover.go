@@ -21,6 +21,11 @@ func Recover(ctx context.Context, options Options) (base.RecoveryReport, error) 
 }
 
 func (e *Engine) catchUp(ctx context.Context) (report base.RecoveryReport, err error) {
+	if restore := e.options.Recovery.Restore; restore != nil {
+		if err := e.read(ctx, func() error { return e.machine.CheckRestoredState(*restore) }); err != nil {
+			return report, err
+		}
+	}
 	err = e.waitForRecoveryPhase(ctx)
 	for isFinal := false; err == nil && !isFinal; {
 		if err := e.Apply(ctx, (*protocol.Machine).StartCatchUp); err != nil {

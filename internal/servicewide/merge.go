@@ -10,8 +10,10 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"unicode"
 
 	_ "modernc.org/sqlite" // The merged file is an ordinary database, without the kernel's file layer.
 
@@ -22,12 +24,12 @@ import (
 // InstanceColumn is the first column of each table of a merged file.
 const InstanceColumn = "callkernel_instance"
 
-// listColumnsQuery returns the visible and generated columns of the service's tables in the schema "source". Outside a STRICT table, the type
-// ANY would convert text to numbers.
+// listColumnsQuery returns the visible and generated columns of the service's tables. Outside a STRICT table, the type ANY
+// would convert text to numbers.
 const listColumnsQuery = `
 	SELECT t.name, c.name, iif(t.strict AND upper(c.type) = 'ANY', '', c.type)
-	FROM pragma_table_list t, pragma_table_xinfo(t.name, 'source') c
-	WHERE t.schema = 'source' AND t.type IN ('table', 'virtual') AND c.hidden != 1
+	FROM pragma_table_list t, pragma_table_xinfo(t.name, 'main') c
+	WHERE t.schema = 'main' AND t.type IN ('table', 'virtual') AND c.hidden != 1
 		AND t.name NOT LIKE 'callkernel\_%' ESCAPE '\' AND t.name NOT LIKE 'sqlite\_%' ESCAPE '\'
 	ORDER BY t.name, c.cid`
 
@@ -107,10 +109,13 @@ func mergeFile(ctx context.Context, conn *sql.Conn, instance, path string) error
 	if err != nil {
 		return err
 	}
+	tables, err := listSourceTables(ctx, uri)
+	if err != nil {
+		return err
+	}
 	if _, err := conn.ExecContext(ctx, `ATTACH ? AS source`, uri); err != nil {
 		return err
 	}
-	tables, err := listSourceTables(ctx, conn)
 	for _, table := range tables {
 		if err == nil {
 			err = mergeTable(ctx, conn, instance, table)
@@ -120,8 +125,18 @@ func mergeFile(ctx context.Context, conn *sql.Conn, instance, path string) error
 	return cmp.Or(err, detachErr)
 }
 
-func listSourceTables(ctx context.Context, conn *sql.Conn) (tables []sourceTable, _ error) {
-	rows, err := conn.QueryContext(ctx, listColumnsQuery)
+// listSourceTables has a connection of its own, since SQLite does not reliably recognize the shadow tables of an attached file.
+func listSourceTables(ctx context.Context, uri string) ([]sourceTable, error) {
+	db, err := sql.Open("sqlite", uri)
+	if err != nil {
+		return nil, err
+	}
+	defer db.Close()
+	return listTables(db.QueryContext(ctx, listColumnsQuery))
+}
+
+// listTables takes the result of a query whose rows have a table, a column and its type, sorted by table.
+func listTables(rows *sql.Rows, err error) (tables []sourceTable, _ error) {
 	if err != nil {
 		return nil, err
 	}
@@ -142,28 +157,71 @@ func listSourceTables(ctx context.Context, conn *sql.Conn) (tables []sourceTable
 
 func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
-func mergeTable(ctx context.Context, conn *sql.Conn, instance string, table sourceTable) error {
-	name := quoteName(table.name)
-	statements := []string{fmt.Sprintf(`CREATE TABLE IF NOT EXISTS main.%s (%s TEXT)`, name, InstanceColumn)}
-	var quotedColumns []string
-	for index, column := range table.columns {
-		quotedColumns = append(quotedColumns, quoteName(column))
-		var exists bool
-		if err := conn.QueryRowContext(ctx, `SELECT count(*) FROM pragma_table_info(?, 'main') WHERE name = ? COLLATE NOCASE`,
-			table.name, column).Scan(&exists); err != nil {
-			return err
-		}
-		if declaration := quoteName(column); !exists {
-			if table.types[index] != "" {
-				declaration += " " + quoteName(table.types[index])
-			}
-			statements = append(statements, fmt.Sprintf(`ALTER TABLE main.%s ADD COLUMN %s`, name, declaration))
-		}
+func quoteNames(names []string) string {
+	quoted := make([]string, len(names))
+	for index, name := range names {
+		quoted[index] = quoteName(name)
 	}
-	statements = append(statements, fmt.Sprintf(`INSERT INTO main.%s (%s, %s) SELECT ?, %[3]s FROM source.%[1]s`,
-		name, InstanceColumn, strings.Join(quotedColumns, ", ")))
-	if _, err := conn.ExecContext(ctx, strings.Join(statements, ";\n"), instance); err != nil {
-		return fmt.Errorf("table %s: %w", name, err)
+	return strings.Join(quoted, ", ")
+}
+
+func mergeTable(ctx context.Context, conn *sql.Conn, instance string, table sourceTable) error {
+	statements, err := planColumns(ctx, conn, table)
+	if err == nil {
+		statements = append(statements, fmt.Sprintf(`INSERT INTO main.%s (%s, %s) SELECT ?, %[3]s FROM source.%[1]s`,
+			quoteName(table.name), InstanceColumn, quoteNames(table.columns)))
+		_, err = conn.ExecContext(ctx, strings.Join(statements, ";\n"), instance)
+	}
+	if err != nil {
+		return fmt.Errorf("table %s: %w", quoteName(table.name), err)
 	}
 	return nil
+}
+
+// planColumns returns the statements that give the merged table each column of table. They copy an existing table, because ALTER TABLE
+// cannot add a column with the name rowid, oid or _rowid_.
+func planColumns(ctx context.Context, conn *sql.Conn, table sourceTable) (statements []string, _ error) {
+	existing, err := listTables(conn.QueryContext(ctx, `SELECT '', name, type FROM pragma_table_info(?, 'main') ORDER BY cid`, table.name))
+	if err != nil {
+		return nil, err
+	}
+	merged := sourceTable{columns: []string{InstanceColumn}, types: []string{"TEXT"}}
+	if len(existing) > 0 {
+		merged = existing[0]
+	}
+	previousColumns := merged.columns
+	for index, column := range table.columns {
+		if !slices.ContainsFunc(previousColumns, func(previous string) bool { return foldName(previous) == foldName(column) }) {
+			merged.columns, merged.types = append(merged.columns, column), append(merged.types, table.types[index])
+		}
+	}
+	var declarations []string
+	for index, column := range merged.columns {
+		if declarations = append(declarations, quoteName(column)); merged.types[index] != "" {
+			declarations[index] += " " + quoteName(merged.types[index])
+		}
+	}
+	name := quoteName(table.name)
+	creation := fmt.Sprintf(`CREATE TABLE main.%s (%s)`, name, strings.Join(declarations, ", "))
+	switch {
+	case len(existing) == 0:
+		return []string{creation}, nil
+	case len(merged.columns) == len(previousColumns):
+		return nil, nil
+	}
+	return []string{
+		fmt.Sprintf(`ALTER TABLE main.%s RENAME TO callkernel_previous`, name), creation,
+		fmt.Sprintf(`INSERT INTO main.%s (%s) SELECT * FROM main.callkernel_previous`, name, quoteNames(previousColumns)),
+		`DROP TABLE main.callkernel_previous`,
+	}, nil
+}
+
+// foldName folds only ASCII letters, as SQLite does.
+func foldName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if character <= unicode.MaxASCII {
+			return unicode.ToLower(character)
+		}
+		return character
+	}, name)
 }

@@ -89,9 +89,13 @@ func (r *FileRestore) planMissingStates(ctx context.Context) error {
 		}
 	}
 	if len(others) > 0 {
-		return fmt.Errorf("%w. These instances fail too: %s", first, base.ShortenText(strings.Join(others, ", "), 200))
+		return fmt.Errorf("%w. These instances fail too: %s", first, formatInstanceNames(others))
 	}
 	return first
+}
+
+func formatInstanceNames(names []string) string {
+	return base.ShortenText(strings.Join(names, ", "), 200)
 }
 
 // restoreEach passes the path of each state to use, after which the file is deleted. It omits the instances that isDone accepts.
@@ -123,7 +127,7 @@ func (r *FileRestore) describeFiles(getPath func(instance string) string) (files
 }
 
 // WriteDirectory writes a file for each instance to directory, which it creates if necessary. It keeps the files of an interrupted restore of
-// the same time. If the archive is damaged, it leaves no file.
+// exactly the same time. If the archive is damaged, it leaves no file.
 func (r *FileRestore) WriteDirectory(ctx context.Context, directory string) ([]RestoredFile, error) {
 	_, statErr := os.Stat(directory)
 	marker, err := lockCopyDirectory(directory, func(markerPath string) error { return r.recordTarget(directory, markerPath) })
@@ -160,7 +164,7 @@ func (r *FileRestore) recordTarget(directory, markerPath string) error {
 	switch previous, instances, _ := strings.Cut(string(content), "\n"); {
 	case previous != "" && !strings.HasPrefix(previous, restoreMarkerPrefix):
 		return base.Errorf(base.CodeInvalidArgument, "%q has an incomplete backup; use another directory", directory)
-	case string(content) != expected || r.At.IsZero():
+	case string(content) != expected || r.At.IsZero() || r.AllowsEarlier: // Those states change as the archive grows.
 		if err := errors.Join(removeCopies(directory, strings.Fields(instances)), syncDirectory(directory)); err != nil {
 			return err
 		}

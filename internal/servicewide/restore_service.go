@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,10 +74,7 @@ func (r *ServiceRestore) Run(ctx context.Context) (RestoreReport, error) {
 	}
 	_, _, totalBytes := r.DescribeProgress()
 	wait := r.Wait + time.Duration(totalBytes/minCopyBytesPerSecond)*time.Second
-	targets, err := r.selectRecoveredInstances(ctx, restored)
-	if err != nil {
-		return RestoreReport{}, err
-	}
+	targets, isServiceRunning := r.selectRecoveredInstances(ctx, restored)
 	reports := make([][]base.RecoveryReport, len(targets))
 	recoverTarget := func(ctx context.Context, index int) error {
 		report, err := r.recoverInstance(ctx, targets[index], wait)
@@ -103,8 +101,13 @@ func (r *ServiceRestore) Run(ctx context.Context) (RestoreReport, error) {
 		return RestoreReport{}, err
 	}
 	report := buildRestoreReport(r.Service.Name, r.downloads, reports)
-	if len(report.Instances) == 0 {
+	switch {
+	case len(report.Instances) == 0:
 		return report, r.newNotLostError()
+	case isServiceRunning && !r.Options.At.IsZero() && !slices.ContainsFunc(report.Instances, func(instance RestoredInstance) bool {
+		return instance.restoreTime.Equal(r.Options.At)
+	}):
+		return RestoreReport{}, fmt.Errorf("%w. Without --at, the command prints the report of the latest restore", r.newNotLostError())
 	}
 	return report, nil
 }
@@ -233,7 +236,7 @@ func (r *ServiceRestore) installDownloads(ctx context.Context) (installed admina
 
 // selectRecoveredInstances omits the running instances if others had to be installed, since an interrupted restore starts none before all
 // are. Otherwise they may be from such a restore, whose report is read again.
-func (r *ServiceRestore) selectRecoveredInstances(ctx context.Context, installed adminapi.Fleet) (adminapi.Fleet, error) {
+func (r *ServiceRestore) selectRecoveredInstances(ctx context.Context, installed adminapi.Fleet) (_ adminapi.Fleet, isServiceRunning bool) {
 	var stopped adminapi.Fleet
 	for index, reply := range adminapi.Broadcast(r.Instances, func(target adminapi.Target) (struct{}, error) {
 		if _, isInstalled := installed.GetTarget(target.Name); isInstalled {
@@ -245,13 +248,10 @@ func (r *ServiceRestore) selectRecoveredInstances(ctx context.Context, installed
 			stopped = append(stopped, r.Instances[index])
 		}
 	}
-	switch {
-	case len(installed) > 0:
-		return stopped, nil
-	case len(stopped) == 0 && !r.Options.At.IsZero():
-		return nil, r.newNotLostError()
+	if len(installed) > 0 {
+		return stopped, false
 	}
-	return r.Instances, nil
+	return r.Instances, len(stopped) == 0
 }
 
 func checkIsActive(ctx context.Context, target adminapi.Target) error {
@@ -262,6 +262,18 @@ func checkIsActive(ctx context.Context, target adminapi.Target) error {
 	return nil
 }
 
+// isRestoreFieldUnknown reports whether err is from a node of release 6209476b, whose downloads do not store their time.
+func isRestoreFieldUnknown(err error) bool {
+	return base.GetCode(err) == base.CodeInvalidArgument && strings.Contains(err.Error(), `unknown field "restore"`)
+}
+
+// isOverriddenByForce reports whether err is the refusal of a database that needs a recovery. The admin API keeps only the text of an error.
+// Force after any other refusal could reach a healthy instance between two leaders, and put its open calls in doubt.
+func isOverriddenByForce(err error) bool {
+	return base.GetCode(err) == base.CodeInvalidArgument &&
+		(strings.Contains(err.Error(), base.ErrNoPeerAnswered.Error()) || strings.Contains(err.Error(), base.ErrDatabaseReplaced.Error()))
+}
+
 // recoverInstance returns once target runs. The report is nil if it has never needed a recovery.
 func (r *ServiceRestore) recoverInstance(ctx context.Context, target adminapi.Target, wait time.Duration) (report *base.RecoveryReport, _ error) {
 	if err := r.repeatUntilReady(ctx, wait, func() error {
@@ -270,12 +282,16 @@ func (r *ServiceRestore) recoverInstance(ctx context.Context, target adminapi.Ta
 		if len(replicas) == 0 || !replicas[0].IsLeader() {
 			return base.Errorf(base.CodeNotReady, "it has no leader. %s", adminapi.ExplainAbsence(target.Name, nodes))
 		}
-		request := adminapi.RecoverRequest{Instance: target.Name, Timeout: r.Recovery.Timeout}
+		request := adminapi.RecoverRequest{Instance: target.Name, Timeout: r.Recovery.Timeout, Restore: &r.Options}
 		result, err := replicas[0].Controller.RecoverInstance(ctx, request)
+		if isRestoreFieldUnknown(err) {
+			request.Restore = nil
+			result, err = replicas[0].Controller.RecoverInstance(ctx, request)
+		}
 		if base.GetCode(err) == base.CodeInvalidArgument && checkIsActive(ctx, target) == nil {
 			return nil
 		}
-		if request.Force = r.Recovery.Force; base.GetCode(err) == base.CodeInvalidArgument && request.Force {
+		if request.Force = r.Recovery.Force; request.Force && isOverriddenByForce(err) {
 			result, err = replicas[0].Controller.RecoverInstance(ctx, request)
 		}
 		if err == nil {

@@ -89,9 +89,15 @@ func (r *Recovery) checkPeerHasAnswered(cause string) error {
 	snapshot := r.instance.GetDirectory()
 	hasOtherService := len(snapshot.ListNames()) > len(snapshot.ListServiceNames(r.self.Service))
 	if cause == "" || r.isForced || r.reason.Get() != "" || !hasOtherService || !r.guard.IsCopy() ||
-		slices.ContainsFunc(r.scans, func(scan *Scan) bool { return scan.hasAnswered.Get() }) {
+		slices.ContainsFunc(r.scans, r.mayKnowEarlierRecovery) {
 		return nil
 	}
 	return base.Errorf(base.CodeInvalidArgument, "%w, so the recovery of instance %s cannot learn of an earlier one, whose revisions it could "+
 		"repeat. Start a peer. If all are lost too, pass --force (RecoverOptions.Force)", base.ErrNoPeerAnswered, r.self.Name)
+}
+
+// mayKnowEarlierRecovery reports whether the peer of scan has answered, and is not a sibling that awaits its own recovery.
+func (r *Recovery) mayKnowEarlierRecovery(scan *Scan) bool {
+	listed, _ := r.instance.GetDirectory().GetInstance(scan.Peer)
+	return scan.hasAnswered.Get() && (listed.Service != r.self.Service || scan.hello.Ready)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
@@ -19,6 +20,27 @@ func (r *Recovery) listEarlierIncarnations(peer string) []base.Incarnation {
 		}
 	}
 	return r.meta.Predecessors[:count]
+}
+
+// precedesSiblingLoss reports whether a finished recovery of this incarnation has read an incarnation of a sibling that has been replaced
+// since. Only a running instance lists its records, so the sibling's loss follows this database's, whatever the clocks say.
+func (r *Recovery) precedesSiblingLoss() bool {
+	return slices.ContainsFunc(r.instance.GetDirectory().ListServiceNames(r.self.Service), func(sibling string) bool {
+		return slices.ContainsFunc(r.instance.ListChannels(sibling), func(ch *record.ChannelRecord) bool { return isListedBefore(ch) && ch.Retired })
+	})
+}
+
+// isListedBefore reports whether an earlier report of the present incarnation has had the records of the peer of ch.
+func isListedBefore(ch *record.ChannelRecord) bool { return ch.HasListedRecords && ch.Predecessor == 0 }
+
+// listNewlyListedPeers returns base.RecoveryReport.NewlyListedPeers.
+func (r *Recovery) listNewlyListedPeers() (peers []string) {
+	for _, scan := range r.scans {
+		if r.reason.Get() == "" && scan.IsListed() && !slices.ContainsFunc(r.instance.ListChannels(scan.Peer), isListedBefore) {
+			peers = append(peers, scan.Peer)
+		}
+	}
+	return peers
 }
 
 // addChannelFinding is addFinding for a call on the channel with tag.

@@ -71,6 +71,7 @@ func (r *Recovery) BuildReport(now base.WallTime) (report base.RecoveryReport, i
 		r.addFinding(findingInDoubt, newEntry(c.ID, c.Method, r.self.Name, r.instance.GetPeerName(c.Channel), c.State))
 	}
 	r.findExtraEffects()
+	origin := r.findArchiveOrigin()
 	report = base.RecoveryReport{
 		Instance: r.self.Name, Incarnation: r.meta.Incarnation.String(), Reason: r.reason.Get(),
 		Recovered: r.listFindings(r.findings[findingRecovered]), LostEffects: r.listFindings(r.findings[findingLostEffect]),
@@ -80,6 +81,8 @@ func (r *Recovery) BuildReport(now base.WallTime) (report base.RecoveryReport, i
 		EarlierLostEffects:  r.listFindings(r.earlierFindings[findingLostEffect]),
 		EarlierExtraEffects: r.listFindings(r.earlierFindings[findingExtraEffect]),
 		EarlierLostCalls:    r.listFindings(r.earlierFindings[findingLostCall]),
+		RestoreTime:         origin.At, RestoredUntil: origin.CompleteUntil,
+		PrecedesSiblingLoss: r.precedesSiblingLoss(), NewlyListedPeers: r.listNewlyListedPeers(),
 	}
 	for _, scan := range r.scans {
 		if !scan.IsListed() {

@@ -39,7 +39,7 @@ var scenarios = []scenario{
 	newScenario("pause-retire", layout{3, 0, 1}, runRetireScenario, promisePause),
 	newScenario("old-formats", layout{3, 4, 3}, runOldFormatsScenario, promiseOldFormats, promiseRateLimit, promiseRestoreTime),
 	newScenario("tenants", layout{3, 16, 3}, runTenantScenario, promiseRateLimit, promiseTurns),
-	newScenario("forced-tail", layout{3, 12, 3}, runForcedTailScenario, promiseEffects),
+	newScenario("forced-tail", layout{3, 12, 3}, runForcedTailScenario, promiseRestoreReport),
 	{
 		name: "backlog", layout: layout{3, 16, 3}, run: newBacklogScenario(hotAccount), needsIdleCPU: true,
 		promises: []promiseName{promiseRateLimit, promiseRateUse, promiseStartTime, promiseStartTimeUnderKills},

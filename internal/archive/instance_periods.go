@@ -1,0 +1,49 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
+
+// A mark lists only the latest instances of a service. An earlier time can have had others.
+
+// ListRemovedInstances returns the instances that have objects, and that listed lacks.
+func (r *Reader) ListRemovedInstances(ctx context.Context, listed []string) ([]string, error) {
+	archived, err := r.client.listDirectories(ctx, r.servicePrefix+instancesDirectory)
+	return slices.DeleteFunc(archived, func(name string) bool {
+		return slices.Contains(listed, name) || base.ValidateName("instance", name) != nil
+	}), err
+}
+
+// Beginning is the first state that the archive has of an instance.
+type Beginning struct {
+	// Time is zero if the instance has no base copy.
+	Time time.Time
+	// IsOriginal says that the retention has deleted no earlier state of its chain, and that no history has preceded it.
+	IsOriginal bool
+}
+
+// FindBeginning returns the first state of instance.
+func (r *Reader) FindBeginning(ctx context.Context, instance string) (Beginning, error) {
+	c := r.client.selectInstance(r.servicePrefix, instance)
+	bases, err := c.listBases(ctx)
+	if err != nil || len(bases) == 0 {
+		return Beginning{}, err
+	}
+	beginning := Beginning{Time: bases[0].time.Time()}
+	for first, err := range c.listSegments(ctx, bases[0].history, 0) {
+		if err != nil || first.history.ordinal != 1 {
+			return beginning, err
+		}
+		content, err := c.getSegment(ctx, first.segmentName)
+		if IsUnreadable(err) { // It proves nothing, and a plan that needs it reports it.
+			return beginning, nil
+		}
+		beginning.IsOriginal = err == nil && content.origin == first.after
+		return beginning, err
+	}
+	return beginning, nil
+}
