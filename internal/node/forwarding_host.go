@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
@@ -72,9 +73,36 @@ func (h forwardingHost) DrawRandom() uint64 {
 
 // followLeaderClock reads the clock of the other process that runs held, if that is due.
 func (n *Node) followLeaderClock(held *instance) {
-	if _, isRunning := n.members.findRun(held); isRunning && !n.isPinned() && !n.isLeaving {
-		n.Forwarder.FollowLeaderClock(held.name, held.runner.node, held.runner.processID, n.scaleTimeout(responseTimeout))
+	isFirstReadPending := false
+	if n.followsLeaderClock(held) {
+		isFirstReadPending = n.Forwarder.FollowLeaderClock(
+			held.name, held.runner.node, held.runner.processID, n.scaleTimeout(responseTimeout), n.signal.Notify)
 	}
+	held.hasClockReading = n.hasClockReading(held)
+	held.awaitsClockReading = isFirstReadPending && !held.hasClockReading
+}
+
+func (n *Node) followsLeaderClock(held *instance) bool {
+	_, isRunning := n.members.findRun(held)
+	return isRunning && !n.isPinned() && !n.isLeaving
+}
+
+func (n *Node) hasClockReading(held *instance) bool {
+	if held.hasClockReading {
+		return true
+	}
+	_, isKnown := n.Forwarder.ReadProcessClock(held.runner.processID)
+	return isKnown
+}
+
+// explainMissingClockReading keeps a rollout from stopping a leader whose deadline clock this node could not continue.
+func (n *Node) explainMissingClockReading() string {
+	for _, name := range n.listPlacedInstances() {
+		if held := n.instances[name]; held != nil && n.followsLeaderClock(held) && !n.hasClockReading(held) {
+			return fmt.Sprintf("it has yet to read the clock of node %s, which runs instance %s", held.runner.node, name)
+		}
+	}
+	return ""
 }
 
 // RegisterQuery adds handler at Start, which also reports declarationErr.

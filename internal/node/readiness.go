@@ -13,7 +13,8 @@ import (
 
 // The next node of a service may stop when all of its nodes are ready. A node is not ready for one of three kinds of reason:
 //
-//   - Its own: it leaves, one of its replicas does not vote with current data, or it has yet to start an instance (first_start.go).
+//   - Its own: it leaves, one of its replicas does not vote with current data, it has yet to read the clock of a leader, or
+//     it has yet to start an instance (first_start.go).
 //   - An outage: an instance runs nowhere, or a node has yet to copy a replica that is newly placed on it.
 //   - An instance lacks a copy. That holds back only a node that has never been ready, on which a rollout waits. Otherwise the
 //     node with the missing copy is the one that is not ready. If that node is no longer listed, one node reports that at once.
@@ -128,6 +129,11 @@ func (n *Node) explainOwnReplicas() string {
 		case status.HasData && status.IsVoter && !status.HasQuorum: // The same.
 		default:
 			return fmt.Sprintf("its replica of %s does not vote with current data yet", name)
+		}
+	}
+	if !hasBeenReady {
+		if reason := n.explainMissingClockReading(); reason != "" {
+			return reason
 		}
 	}
 	return n.awaitFirstStart()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/directory"
@@ -228,6 +229,10 @@ func (f *Forwarder) executeRequest(ctx context.Context, message *request) *respo
 		return newFailure(errRerouted)
 	default:
 		message.call.SetSubmitTime(message.startTime.monotonic)
+		if message.startWallTime != 0 {
+			ownStartWallTime := now.Wall.Add(min(message.startTime.monotonic-now.Monotonic, 0))
+			message.call.ShiftAbsoluteTimes(time.Duration(ownStartWallTime - message.startWallTime))
+		}
 	}
 	running, kernel := f.host.FindEngine(message.instance)
 	if running == nil {

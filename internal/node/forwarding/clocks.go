@@ -44,7 +44,7 @@ func (f *Forwarder) getClock(ctx context.Context, instance, target string) (cloc
 	if isKnown && f.getTime()-best.receivedAt < maxClockAge {
 		return best, nil
 	}
-	best, err := f.readClock(ctx, instance, target)
+	best, err := f.readClock(ctx, request{kind: kindClock, instance: instance}, target)
 	if err != nil {
 		return clockReading{}, err
 	}
@@ -59,11 +59,11 @@ func (f *Forwarder) getClock(ctx context.Context, instance, target string) (cloc
 	return best, nil
 }
 
-// readClock returns a new reading of the clock of target, which runs instance.
-func (f *Forwarder) readClock(ctx context.Context, instance, target string) (best clockReading, _ error) {
+// readClock returns a new reading of the clock of target. message has kindClock.
+func (f *Forwarder) readClock(ctx context.Context, message request, target string) (best clockReading, _ error) {
 	for readCount := range maxClockReadCount {
 		sentAt := f.getTime()
-		answer := f.requests.forward(ctx, &request{kind: kindClock, instance: instance}, target)
+		answer := f.requests.forward(ctx, &message, target)
 		if answer.err != nil {
 			return clockReading{}, errRerouted
 		}

@@ -26,6 +26,8 @@ type leaderClock struct {
 	reading clockReading
 	// nextReadTime is also in the future while a request is pending.
 	nextReadTime time.Duration
+	// hasEndedRead says that a request has been answered or has failed.
+	hasEndedRead bool
 }
 
 // getUncertainty bounds the error of the reading at now.
@@ -40,8 +42,9 @@ func (f *Forwarder) findLeaderClock(processID uint64) *leaderClock {
 	return nil
 }
 
-// FollowLeaderClock reads the clock of the process processID of node, which runs instance, if that is due.
-func (f *Forwarder) FollowLeaderClock(instance, node string, processID uint64, timeout time.Duration) {
+// FollowLeaderClock reads the clock of the process processID of node, which runs instance, if that is due. It calls noteFirstRead
+// when the first request has ended.
+func (f *Forwarder) FollowLeaderClock(instance, node string, processID uint64, timeout time.Duration, noteFirstRead func()) (isFirstReadPending bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := f.getTime()
@@ -49,15 +52,20 @@ func (f *Forwarder) FollowLeaderClock(instance, node string, processID uint64, t
 	if clock == nil {
 		clock = f.addLeaderClock(processID)
 	} else if now < clock.nextReadTime {
-		return
+		return !clock.hasEndedRead
 	}
 	clock.nextReadTime = now + leaderClockInterval
 	f.scheduler.Go(func() {
 		ctx, cancel := base.WithTimeout(f.options.Lifetime, f.scheduler, timeout)
 		defer cancel()
-		reading, err := f.readClock(ctx, instance, node)
+		// The route of instance follows the report that has named node.
+		reading, err := f.readClock(ctx, request{kind: kindClock, instance: instance, ignoresRoute: true}, node)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
+		if !clock.hasEndedRead {
+			clock.hasEndedRead = true
+			defer noteFirstRead()
+		}
 		switch now := f.getTime(); {
 		case err != nil || reading.remote.processID != clock.processID:
 			clock.nextReadTime = now + leaderClockRetryDelay
@@ -65,6 +73,7 @@ func (f *Forwarder) FollowLeaderClock(instance, node string, processID uint64, t
 			clock.reading = reading
 		}
 	})
+	return !clock.hasEndedRead
 }
 
 // contradicts reports whether one of the two clocks has stopped since earlier, as in a suspended host.

@@ -34,7 +34,7 @@ var storageFaultCodes = []base.Code{base.CodeDiskFull, base.CodeStorageFailed, b
 // with isForFormerOwner. Otherwise, once an attempt may have committed, its error is that of ctx, or has CodeCommitUnknown or one of
 // conclusiveCodes.
 func (f *Forwarder) sendRequest(ctx context.Context, message *request) (*response, error) {
-	startTime, mayHaveCommitted := f.getTime(), false
+	startTime, mayHaveCommitted := f.scheduler.Now(), false
 	for {
 		target, err := f.waitForTarget(ctx, message)
 		if err != nil {
@@ -122,16 +122,22 @@ func (f *Forwarder) waitForOtherLeader(ctx context.Context, instance string, pre
 }
 
 // sendSubmission adds what target cannot know to a copy of original: when the application made the request.
-func (f *Forwarder) sendSubmission(ctx context.Context, original *request, target string, startTime time.Duration) *response {
+func (f *Forwarder) sendSubmission(ctx context.Context, original *request, target string, startTime base.Instant) *response {
 	message := *original
 	if target == f.options.Node {
-		message.startTime = processTime{f.options.ProcessID, startTime}
-	} else if message.call.HasTimeout() {
+		message.startTime = processTime{f.options.ProcessID, startTime.Monotonic}
+	} else if message.call.HasTimeout() || message.call.HasAbsoluteTime() {
 		clock, err := f.getClock(ctx, message.instance, target)
 		if err != nil {
 			return newFailure(err)
 		}
-		message.startTime = clock.convertTime(startTime)
+		message.startTime = clock.convertTime(startTime.Monotonic)
+		if message.call.HasAbsoluteTime() {
+			message.startWallTime = startTime.Wall
+		}
+		if !f.host.ParksWaits(target) {
+			message.call.IncludeDelayInTimeout(startTime.Wall)
+		}
 	}
 	answer := f.executeInWindow(ctx, &message, target)
 	if base.GetCode(answer.err) == base.CodeMoved { // target may have restarted.

@@ -55,6 +55,8 @@ type request struct {
 	awaitsResult bool
 	// startTime is when the timeout of call began. If it is unset, that begins at the arrival.
 	startTime processTime
+	// startWallTime is what the submitter's wall clock showed at startTime. It is set only if call has an absolute time.
+	startWallTime base.WallTime
 	// cancelToken is the same in every attempt of one kindCancel.
 	cancelToken uint64
 	// signalSender belongs to kindSignal.
@@ -65,6 +67,8 @@ type request struct {
 	isForFormerOwner bool
 	// isRepeated says that an earlier attempt has failed. It is not encoded.
 	isRepeated bool
+	// ignoresRoute sends the request to its target wherever the instance runs. It is not encoded.
+	ignoresRoute bool
 }
 
 type response struct {
@@ -107,6 +111,8 @@ type requestSuffix struct {
 	queryDepth                         uint8
 	// precedence follows the other fields of a kindSubmit, unless it is zero. A node of wire version 5 ignores it.
 	precedence wire.Precedence
+	// startWallTime follows precedence, unless it is zero. Release 6209476b ignores it.
+	startWallTime base.WallTime
 }
 
 func (s *requestSuffix) codeFields(c *binenc.Coder) {
@@ -130,6 +136,7 @@ func (r *request) getSuffix() requestSuffix {
 	return requestSuffix{
 		r.call.IsCompensation, r.call.RequiresResultHook, r.call.MayRepeat, r.call.IsAwaitedByRedrive, r.call.Compensates,
 		r.startTime, r.cancelToken, string(r.call.FieldHashes), r.signalSender, r.call.Submitter, r.queryDepth, r.call.Precedence,
+		r.startWallTime,
 	}
 }
 
@@ -137,6 +144,7 @@ func (r *request) setSuffix(s requestSuffix) {
 	r.call.IsCompensation, r.call.RequiresResultHook, r.call.Compensates = s.isCompensation, s.requiresResultHook, s.compensates
 	r.startTime, r.cancelToken, r.call.MayRepeat = s.startTime, s.cancelToken, s.mayRepeat
 	r.signalSender, r.call.IsAwaitedByRedrive, r.call.Submitter, r.queryDepth = s.signalSender, s.isAwaitedByRedrive, s.submitter, s.queryDepth
+	r.startWallTime = s.startWallTime
 	if r.call.Precedence = s.precedence; s.fieldHashes != "" {
 		r.call.FieldHashes = []byte(s.fieldHashes)
 	}
@@ -189,8 +197,11 @@ func (r *request) encode() []byte {
 		if hasSuffix {
 			suffix.codeFields(&encoder)
 		}
-		if !suffix.precedence.IsZero() {
+		if !suffix.precedence.IsZero() || suffix.startWallTime != 0 {
 			suffix.precedence.CodeFields(&encoder)
+		}
+		if suffix.startWallTime != 0 {
+			binenc.Int(&encoder, &suffix.startWallTime)
 		}
 	}
 	return encoder.Buffer()
@@ -215,6 +226,9 @@ func decodeRequest(frame []byte) (message request, err error) {
 		}
 		if message.kind == kindSubmit && len(decoder.Buffer()) > 0 {
 			suffix.precedence.CodeFields(&decoder)
+		}
+		if message.kind == kindSubmit && len(decoder.Buffer()) > 0 {
+			binenc.Int(&decoder, &suffix.startWallTime)
 		}
 		if message.setSuffix(suffix); len(header) > 0 || suffix == (requestSuffix{}) {
 			message.call.Payload, message.call.TrailerBytes = envelope.Join(message.call.Payload, header), 0

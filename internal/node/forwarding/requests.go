@@ -107,7 +107,7 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 		f.mutex.Lock()
 		answer, now := pending.answer, f.getTime()
 		isPreempted := flow != nil && now >= sliceEnd && flow.hasWaiters()
-		if answer == nil && (isPreempted || f.isClosed || t.hasLeft(message.instance, target)) {
+		if answer == nil && (isPreempted || f.isClosed || !message.ignoresRoute && t.hasLeft(message.instance, target)) {
 			answer = newFailure(errRerouted)
 		}
 		var conn base.Conn
