@@ -18,12 +18,15 @@ type recoveryState struct {
 	// timeoutTimer ends a phase in which no peer has made progress for timeout.
 	timeout                 time.Duration
 	timeoutTimer, scanTimer timer
+	// peerWallTimes has a reading of the wall clock of each scanned peer.
+	peerWallTimes map[string]base.WallTime
 }
 
 func (m *Machine) startRecovery(options base.RecoverOptions) {
 	m.recovery = &recoveryState{timeout: options.Timeout, Recovery: recovery.New(recovery.Options{
 		Self: m.self, Meta: &m.meta, Log: &m.transaction.undo, Instance: recoveryInstance{m}, Guard: m.fencing.Guard, Force: options.Force,
 	})}
+	m.recovery.peerWallTimes = map[string]base.WallTime{}
 	for _, name := range m.directory.ListNames() {
 		if name != m.self.Name {
 			m.requestConnection(m.getPeer(name))
@@ -76,6 +79,7 @@ func (m *Machine) FinishRecovery() error {
 		return base.Errorf(base.CodeFenced, "the recovery of instance %s must be repeated: %s", m.self.Name, m.meta.Fence)
 	}
 	if m.meta.Fence != "" {
+		m.skipTicksDueAtPeers()
 		m.editMeta().Fence = ""
 	}
 	for _, assessed := range m.recovery.AssessRisks(m.now.Wall) {
@@ -123,11 +127,12 @@ func (p *peer) hasLateResults() bool {
 
 func (m *Machine) sendRecordQuery(s *session, scan *recovery.Scan) {
 	scan.ResendAt = m.now.Monotonic + m.getResendTimeout(s, scan.TimeoutCount, 0)
+	m.queryPeerWallClock(s)
 	m.sendAfterCommit(s, scan.BuildQuery())
 }
 
 func (m *Machine) receiveRecordPage(s *session, page *wire.RecordPage) {
-	if m.recovery == nil || !m.recovery.AcceptsPage(s.peer.name, page) {
+	if m.recovery == nil || !m.recovery.hasWallClock(s.peer.name) || !m.recovery.AcceptsPage(s.peer.name, page) {
 		return
 	}
 	m.recovery.ReceivePage(s.peer.name, page, func(run *wire.LateResult) { m.applyLateResult(s, run) })
