@@ -14,7 +14,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
 
-func TestTimeoutStartsAfterDelayAndDowntime(t *testing.T) {
+func TestTimeoutCountsFromStartTimeThroughDowntime(t *testing.T) {
 	for name, start := range map[string]callkernel.CallOption{
 		"WithDelay": callkernel.WithDelay(time.Hour), "WithStartTime": callkernel.WithStartTime(time.Now().Add(time.Hour)),
 	} {
@@ -23,9 +23,12 @@ func TestTimeoutStartsAfterDelayAndDowntime(t *testing.T) {
 			clock := installClock(caller)
 			startNode(callee, handleCharge)
 			startNode(caller)
-			id := kerneltest.Call(caller, charge, 1, start, callkernel.WithTimeout(10*time.Minute))
+			expiredID := kerneltest.Call(caller, charge, 1, start, callkernel.WithTimeout(10*time.Minute))
+			id := kerneltest.Call(caller, charge, 2, start, callkernel.WithTimeout(90*time.Minute))
 			clock.restartAfter(2 * time.Hour)
-			requireDone(t, caller, charge, id, 1)
+			requireDone(t, caller, charge, id, 2)
+			_, err := charge.Wait(t.Context(), caller.Kernel, expiredID)
+			require.Equal(t, callkernel.CodeDeadlineExceeded, callkernel.GetCode(err))
 		})
 	}
 }

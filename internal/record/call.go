@@ -52,7 +52,7 @@ type CallOptions struct {
 	Deadline    base.WallTime
 	ClockOffset time.Duration
 	// Timeout is set if Deadline does not count from CreatedAt. Deadline is then 0 while the call waits for its start time, and with
-	// TimeoutExcludesQueue also while it waits for its ordering key. Both need Format8.
+	// TimeoutExcludesQueue also while it waits for its ordering key. ClockOffset is that of the creation meanwhile. Both need Format8.
 	Timeout              time.Duration
 	TimeoutExcludesQueue bool
 	// Parent is the local run that made this child call, or 0.
