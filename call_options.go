@@ -104,7 +104,7 @@ func WithLabel(name, value string) CallOption {
 	}}
 }
 
-// WithDelay holds the call at the caller for delay.
+// WithDelay holds the call at the caller for delay, which passes on the same clock as a timeout.
 func WithDelay(delay time.Duration) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Start = protocol.NewRelativeTime(delay)
@@ -112,7 +112,7 @@ func WithDelay(delay time.Duration) CallOption {
 	}}
 }
 
-// WithStartTime holds the call at the caller until start.
+// WithStartTime holds the call at the caller until the wall clock shows start.
 func WithStartTime(start time.Time) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Start = protocol.NewAbsoluteTime(start)
@@ -131,8 +131,8 @@ func WithDeadline(deadline time.Time) CallOption {
 	}}
 }
 
-// WithTimeout is [WithDeadline] at timeout from now, or from the end of a [WithDelay] or [WithStartTime]. The timeout of a
-// tick starts when it leaves the queue of [QueueOverlap].
+// WithTimeout is [WithDeadline] at timeout from now, or from the end of a [WithDelay] or [WithStartTime], also if the caller is down then.
+// The timeout of a tick starts when it leaves the queue of [QueueOverlap].
 func WithTimeout(timeout time.Duration) CallOption {
 	return CallOption{func(call *protocol.CallRequest) error {
 		call.Deadline = protocol.NewRelativeTime(timeout)

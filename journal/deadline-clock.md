@@ -27,8 +27,23 @@ did so if its caller was down. A clock that was behind made them late. With `Fir
 
 **Wrong guess.** The earlier proof that no fix exists compared a step with a pause of all hosts. It covers only histories in which the monotonic clocks stop too.
 
-**Limits.** A process without a reading trusts its wall clock, and a lasting step is followed. `docs/guarantees.md` has the histories. Timers, delays and `Sleep` still use the wall clock after a restart.
+**Limits.** A process without a reading trusts its wall clock, and a lasting step is followed. `docs/guarantees.md` has the histories.
 
 **Cost.** About 430 lines of product code. One small request a minute between a follower and each of its leaders. A real correction of the clock delays ticks by up to 11 minutes.
 
 **Tests.** `TestCallerKeepsTimeoutsThroughFailoversBetweenWrongClocks`, `TestCalleeKeepsTimeoutsThroughFailoversBetweenWrongClocks` and `TestTicksIgnoreForwardStepUntilItHasLasted` in the simulator.
+
+## Delays and waits
+
+`Sleep`, `After`, `Timer.Set`, `WithDelay` and retry backoffs at first kept the wall clock, so a failover [ended a `Select` early](bugs/select-timeout-follows-wall-clock.md). From format 9 they use this clock.
+
+| Option | Result |
+|---|---|
+| Reuse the offset that a call or run stores for its deadline | No format change. But a record without a deadline has 0 there, so the upgrade would shift each stored wait by the whole offset |
+| Convert `WithStartTime` and `Timer.SetAt` too | One rule, but a time of day would keep the error of a clock that is corrected later |
+| **An optional offset beside each stored end of a duration** | Chosen. A time without one follows the wall clock, which covers both earlier records and times of day |
+
+The times at which a signal arrived and a child ended have no such flag. Those from before format 9 count as having the offset 0, which can only change the order of two cases that are both ready.
+
+A process without a reading [never continues before a stored time](bugs/corrected-clock-step-stops-schedule.md). Always falling back to an earlier offset was the first idea. With skewed nodes, a clock
+that is 2 s behind would then move every deadline forward by the whole skew, so an earlier offset applies only if it fits more closely than the stored one.

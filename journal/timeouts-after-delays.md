@@ -16,3 +16,5 @@ An absolute deadline that lies ahead, but not after the start time, is refused. 
 that retries with a delay and the original deadline fail for ever.
 
 **Cost.** About 60 lines. `WithDelay` with `WithTimeout` now ends later than before, by the delay. `WithDeadline` keeps a fixed end.
+
+**Revised.** Counting from the release let a delayed call [take effect long after its deadline](bugs/delayed-call-outlives-timeout.md). Its timeout now counts from its start time, and only that of a queued tick from its release.

@@ -34,8 +34,7 @@ func TestResolvedTimerAndDelayedCallKeepTheirTime(t *testing.T) {
 	require.Empty(t, listEffects(t, caller, "reminder"))
 	require.Equal(t, []int{9}, listEffects(t, callee, "charge"))
 
-	clock.offset.Add(int64(2 * time.Hour))
-	caller.Restart()
+	clock.restartAfter(2 * time.Hour)
 	waitForEffects(t, caller, "reminder", 7)
 	waitForEffects(t, callee, "charge", 8, 9)
 }
@@ -53,8 +52,7 @@ func TestHookOfResolvedTimerThatWasDueRepeatsNoCall(t *testing.T) {
 	})
 	timerID := setReminder(caller, time.Hour, 7)
 	restore := backUpDatabase(t, caller)
-	clock.offset.Add(int64(2 * time.Hour))
-	caller.Restart()
+	clock.restartAfter(2 * time.Hour)
 	requireDone(t, caller, charge, receiveValue(t, chargeIDs), 7)
 	restoreAndRecover(t, caller, caller, restore)
 	require.NoError(t, caller.Kernel.ResolveCall(ctx, callkernel.CallID(timerID), pendingResolution))

@@ -210,7 +210,8 @@ func (m *Machine) updateParkedBytes(a *Attempt) {
 
 func (m *Machine) unparkRun(r *run) {
 	m.saveRunImage(r)
-	r.parked, r.Wait, r.Execution.WakeAt, r.Execution.Delay = false, nil, 0, 0
+	r.parked, r.Wait = false, nil
+	r.Execution.ClearDelay()
 	m.setSlot(r.current, true)
 	m.scheduleTask(&r.task)
 }

@@ -75,10 +75,10 @@ func (m *Machine) addEvictedCount(eviction record.Eviction, target *method, coun
 
 func (m *Machine) canEvictRun(r *run) bool {
 	execution := &r.Execution
-	isOnlyWaiting := (execution.WakeAt != 0 || r.Wait != nil) && *execution == record.Execution{WakeAt: execution.WakeAt, Delay: execution.Delay}
-	// The last comparison fails after a backward step of the wall clock, which the timer in memory ignores.
+	isOnlyWaiting := (execution.WakeAt != 0 || r.Wait != nil) && *execution == execution.GetDelayFields()
+	// Before Format9, the last comparison fails after a backward step of the wall clock, which the timer in memory ignores.
 	return isOnlyWaiting && r.State == base.StateRunning && !r.IsEvicted && len(r.attempts) == 0 && !r.needsDelivery() && m.canExecute() &&
-		!r.isTraced() && m.getRunEvictionDelay(r) >= m.limits.MinEvictedSleep && m.getDelayUntil(execution.WakeAt) <= execution.Delay
+		!r.isTraced() && m.getRunEvictionDelay(r) >= m.limits.MinEvictedSleep && m.getDelayUntil(m.getWakeAt(execution)) <= execution.Delay
 }
 
 // isTraced reports whether the search for wait cycles needs r in memory.

@@ -9,7 +9,9 @@ import (
 // This file translates the times of a request that another node has made.
 
 // HasAbsoluteTime reports whether the start or the deadline is a wall time.
-func (r *CallRequest) HasAbsoluteTime() bool { return r.Start.absolute != 0 || r.Deadline.absolute != 0 }
+func (r *CallRequest) HasAbsoluteTime() bool {
+	return r.Start.absolute != 0 || r.Deadline.absolute != 0
+}
 
 // ShiftAbsoluteTimes converts the wall times of r to a clock that is ahead of the submitter's by clockDifference. Up to clockTolerance
 // they stay exact, since the measurement of that difference includes a round trip.

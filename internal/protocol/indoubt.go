@@ -155,11 +155,11 @@ func (m *Machine) markResubmitted(c *call, isResubmitted bool) error {
 // reopenCall treats c like a new call. A call without an effect may still have finished in lost commits, and run its hooks there, so
 // it stays inherited unless isForced. Only a timer that is not due yet has run none.
 func (m *Machine) reopenCall(c *call, isForced bool) {
-	startTime, wasBound := c.NotBefore, c.Channel != 0
+	startTime, startOffset, wasBound := c.NotBefore, c.StartOffset, c.Channel != 0
 	if m.clearBinding(c, nil); !wasBound { // Only a binding shows that the start time has passed.
-		c.NotBefore = startTime
+		c.NotBefore, c.StartOffset = startTime, startOffset
 	}
-	c.Inherited = c.Inherited && !isForced && (!c.Method.IsTimer() || c.NotBefore <= m.now.Wall)
+	c.Inherited = c.Inherited && !isForced && (!c.Method.IsTimer() || m.getStartTime(c) <= m.now.Wall)
 	c.State, c.Risk, c.Attempt, c.Progress = base.StatePending, record.NoRisk, 0, ""
 	if c.IsCancelRequested() {
 		m.finishCancelled(c, record.DecidingCancel)

@@ -38,9 +38,11 @@ func (m *Machine) selectCase(a *Attempt, name string, cases *workflow.WaitCases,
 	}
 	startsTimeout := cases.HasTimeout && selection.TimeoutAt == 0
 	if startsTimeout {
-		selection.TimeoutAt = m.now.Wall.Add(max(cases.Timeout, 0))
+		selection.TimeoutAt, selection.TimeoutOffset = m.now.Wall.Add(max(cases.Timeout, 0)), m.getClockOffset()
 	}
-	wait := workflow.Wait{Name: name, Cases: cases, Children: children, MayHaveSignals: r.SignalCount > 0 || r.Redrive != nil}
+	wait := workflow.Wait{
+		Name: name, Cases: cases, Children: children, MayHaveSignals: r.SignalCount > 0 || r.Redrive != nil, ClockOffset: m.getClockOffset().Value,
+	}
 	switch hasConsumedSignal, err := m.getSteps(r).Decide(&wait, &selection, m.now.Wall); {
 	case err != nil, !mayPark && !selection.IsDecided():
 		return selection, err
@@ -58,7 +60,7 @@ func (m *Machine) selectCase(a *Attempt, name string, cases *workflow.WaitCases,
 	if !selection.IsDecided() {
 		m.beginRunWait(r, cases.Signals, children...)
 		if cases.HasTimeout {
-			m.delayExecution(&r.Execution, m.getDelayUntil(selection.TimeoutAt))
+			m.delayExecution(&r.Execution, m.getDelayUntil(selection.TimeoutOffset.Convert(selection.TimeoutAt, m.clock.Offset)))
 		}
 	}
 	return selection, nil
@@ -80,7 +82,8 @@ func (m *Machine) beginRunWait(r *run, signals []string, children ...record.Call
 
 func (m *Machine) endRunWait(r *run) {
 	m.saveRunImage(r)
-	r.Wait, r.Execution.WakeAt, r.Execution.Delay = nil, 0, 0
+	r.Wait = nil
+	r.Execution.ClearDelay()
 	m.scheduleTask(&r.task)
 }
 

@@ -69,11 +69,13 @@ func (m *Machine) startSchedules() {
 	}
 }
 
-// pruneSchedules requires that all schedules are registered.
+// pruneSchedules requires that all schedules are registered. The cursor of a schedule that another instance now fires would fall behind, so that
+// counts as undeclared here.
 func (m *Machine) pruneSchedules() {
+	owner := cmp.Or(m.directory.GetScheduleOwner(m.self.Service), m.self.Name)
 	m.saveSchedules(schedule.PruneRecords(m.meta.Schedules, func(name string) bool {
-		_, found := m.schedules.findSchedule(name)
-		return found
+		index, found := m.schedules.findSchedule(name)
+		return found && (m.schedules.declared[index].IsOnEveryInstance || owner == m.self.Name)
 	}, m.now.Wall))
 }
 

@@ -94,9 +94,12 @@ func (m *Machine) applySignals(draft *Draft) {
 		}
 		m.editCall(c)
 		c.SignalCount++
-		m.storage.SaveSignal(signal.call, record.Signal{Signal: signal.Signal, Number: c.SignalCount, StoredAt: m.now.Wall})
+		m.storage.SaveSignal(signal.call, record.Signal{Signal: signal.Signal, Number: c.SignalCount, StoredAt: m.getSignalTime()})
 	}
 }
+
+// getSignalTime returns Signal.StoredAt for a new signal.
+func (m *Machine) getSignalTime() base.WallTime { return m.now.Wall.Add(m.getClockOffset().Value) }
 
 // receiveSignals ignores a batch that has overtaken its call. The caller repeats it.
 func (m *Machine) receiveSignals(s *session, batch *wire.SignalBatch) {
@@ -119,7 +122,7 @@ func (m *Machine) storeSignals(r *run, signals []wire.Signal) {
 	for _, signal := range signals {
 		m.events[eventSignalReceived]++
 		r.SignalCount++
-		m.storage.SaveSignal(r.ID, record.Signal{Signal: signal, Number: r.getSignalOffset() + r.SignalCount, StoredAt: m.now.Wall})
+		m.storage.SaveSignal(r.ID, record.Signal{Signal: signal, Number: r.getSignalOffset() + r.SignalCount, StoredAt: m.getSignalTime()})
 	}
 	if r.awaitsSignal() {
 		m.endRunWait(r)

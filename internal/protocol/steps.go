@@ -78,7 +78,8 @@ func (m *Machine) SaveNewStep(a *Attempt, step record.Step) {
 
 // markRunHealthy records that the current attempt of r neither kills the process nor mismatches its steps.
 func (m *Machine) markRunHealthy(r *run) {
-	healthy := record.Execution{Failures: r.Execution.Failures, WakeAt: r.Execution.WakeAt, Delay: r.Execution.Delay}
+	healthy := r.Execution.GetDelayFields()
+	healthy.Failures = r.Execution.Failures
 	if r.Execution.LastError != nil {
 		m.updateRun(r)
 		r.Error = nil
@@ -93,7 +94,7 @@ func (m *Machine) markRunHealthy(r *run) {
 // has ended, so a step that already exists is complete, unless it holds the wake time of an interrupted sleep.
 func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) {
 	r := a.run
-	step, remaining, isSaved := a.BeginSleep(m.getSteps(r), name, duration, m.now.Wall)
+	step, remaining, isSaved := a.BeginSleep(m.getSteps(r), name, duration, m.now.Wall, m.clock.Offset)
 	switch {
 	case remaining <= 0:
 		return
@@ -108,7 +109,7 @@ func (m *Machine) Sleep(a *Attempt, name string, duration time.Duration) {
 
 // IsSleepOver reports whether Sleep would not park a.
 func (m *Machine) IsSleepOver(a *Attempt, name string, duration time.Duration) bool {
-	return m.getSteps(a.run).IsSleepOver(name, duration, m.now.Wall)
+	return m.getSteps(a.run).IsSleepOver(name, duration, m.now.Wall, m.clock.Offset)
 }
 
 // AbandonWait lets a parked attempt continue, once it has a concurrency slot, because the context of its wait has ended.
@@ -118,7 +119,7 @@ func (m *Machine) AbandonWait(a *Attempt) {
 		return
 	}
 	if wakeAt := r.Execution.WakeAt; wakeAt != 0 && r.Wait == nil {
-		m.SaveStep(a, a.BuildInterruptedSleep(wakeAt))
+		m.SaveStep(a, a.BuildInterruptedSleep(wakeAt, r.Execution.WakeOffset))
 	}
 	m.endRunWait(r)
 }

@@ -64,7 +64,7 @@ func (m *Machine) resumeSuspendedTasks() {
 		execution := m.editExecution(t)
 		execution.Suspended = false
 		if execution.AttributedCrashCount == 0 { // Otherwise it waits for a quiet period.
-			execution.WakeAt, execution.Delay = 0, 0
+			execution.ClearDelay()
 		}
 		if r := t.run; r != nil && !r.State.IsFinal() {
 			m.updateRun(r)

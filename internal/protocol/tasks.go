@@ -116,7 +116,7 @@ func (m *Machine) scheduleTask(t *task) {
 	case execution.WakeAt != 0:
 		m.dequeueTask(t)
 		if !t.timer.isArmed() {
-			m.armTimer(&t.timer, min(m.getDelayUntil(execution.WakeAt), execution.Delay), t)
+			m.armTimer(&t.timer, min(m.getDelayUntil(m.getWakeAt(execution)), execution.Delay), t)
 		}
 	default:
 		m.stopTimer(&t.timer)
@@ -191,14 +191,13 @@ func (m *Machine) popTask() *task {
 
 // delayExecution makes a task wait for delay. execution must be under edit or adjustment.
 func (m *Machine) delayExecution(execution *record.Execution, delay time.Duration) {
-	execution.WakeAt, execution.Delay = m.now.Wall.Add(delay), delay
+	execution.WakeAt, execution.WakeOffset, execution.Delay = m.now.Wall.Add(delay), m.getClockOffset(), delay
 }
 
 func (t *task) handleTimer(m *Machine, _ *timer) { m.wakeTask(t) }
 
 func (m *Machine) wakeTask(t *task) {
-	execution := m.adjustExecution(t)
-	execution.WakeAt, execution.Delay = 0, 0
+	m.adjustExecution(t).ClearDelay()
 	if t.run != nil {
 		t.run.Wait = nil
 	}

@@ -109,6 +109,10 @@ type CallRecord struct {
 	Revision uint64
 
 	NotBefore base.WallTime
+	// StartOffset is set for a NotBefore that ends a delay. One that the application has passed as a time follows the wall clock.
+	StartOffset ClockOffset
+	// FinishOffset is by how much FinishedAt of a child is later on the DeadlineClock. It needs Format9.
+	FinishOffset time.Duration
 	// TimerKey and BacklogKey are the call's keys in TimerIndex and BacklogIndex, or 0.
 	TimerKey   int64
 	BacklogKey int64

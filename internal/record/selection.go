@@ -8,7 +8,8 @@ import (
 // Selection is the value of a SelectStep. At most one of Signal, Child and IsTimeout is set, and none while the run waits.
 type Selection struct {
 	// TimeoutAt is when the wait ends at the latest, or 0.
-	TimeoutAt base.WallTime
+	TimeoutAt     base.WallTime
+	TimeoutOffset ClockOffset
 	// Signal and Payload are those of the consumed signal.
 	Signal    string
 	Payload   []byte
@@ -27,9 +28,10 @@ func (s *Selection) codeFields(c *binenc.Coder) {
 	c.Bytes(&s.Payload)
 	c.CallID(&s.Child)
 	c.Bool(&s.IsTimeout)
-	if s.ChildStep != "" || c.IsDecoding() && len(c.Buffer()) > 0 {
+	if s.ChildStep != "" || s.TimeoutOffset.IsSet || c.IsDecoding() && len(c.Buffer()) > 0 {
 		binenc.String(c, &s.ChildStep)
 	}
+	s.TimeoutOffset.CodeTrailingField(c)
 }
 
 // Encode returns the value of the step. Its layout is part of the storage format.

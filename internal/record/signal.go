@@ -12,7 +12,7 @@ type Signal struct {
 	wire.Signal
 	// Number counts the signals of one call densely, from 1.
 	Number uint64
-	// StoredAt is by the clock of the instance that stores the signal.
+	// StoredAt is by the DeadlineClock of the instance that stores the signal, and before Format9 by its wall clock.
 	StoredAt base.WallTime
 }
 

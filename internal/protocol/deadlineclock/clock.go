@@ -2,7 +2,7 @@
 //
 // The clock is an origin plus the monotonic time of the process that runs the instance. The next leader continues it from its own
 // reading of that monotonic clock, so downtime counts, and no step or difference of wall clocks does. Only a process without such
-// a reading sets it from its wall clock.
+// a reading sets it from its wall clock, and never to before a stored time.
 //
 // Records keep wall times, each with the offset that this clock had then. Convert gives the wall time that corresponds to one now.
 package deadlineclock
@@ -34,7 +34,7 @@ type Clock struct{ record.DeadlineClock }
 
 // Continue returns the successor of stored in the process processID. lastID is the last record id of the instance, and read may be nil.
 func Continue(stored record.DeadlineClock, processID uint64, read ReadFunc, now base.Instant, lastID base.RecordID) Clock {
-	c, current := Clock{stored}, now.Wall.Add(stored.Offset)
+	c, current := Clock{stored}, estimateTime(&stored, now.Wall)
 	isContinued := read != nil && slices.ContainsFunc(stored.Origins, func(origin record.ClockOrigin) bool {
 		monotonic, isKnown := read(origin.ProcessID)
 		if isKnown {
@@ -52,6 +52,21 @@ func Continue(stored record.DeadlineClock, processID uint64, read ReadFunc, now 
 		}
 	}
 	return c
+}
+
+// estimateTime returns the time of the clock for a process that has only its wall clock. If that is behind a time that the clock has
+// reached, it has stepped back. The step may have corrected an earlier one, so an earlier offset applies if it is the closer fit.
+func estimateTime(stored *record.DeadlineClock, wall base.WallTime) base.WallTime {
+	estimate, reached := wall.Add(stored.Offset), max(stored.ReachedTime, stored.SteppedAt)
+	if estimate >= reached {
+		return estimate
+	}
+	for _, offset := range []time.Duration{stored.SettledOffset, 0} {
+		if corrected := wall.Add(offset); corrected >= reached && corrected-reached < reached-estimate {
+			return corrected
+		}
+	}
+	return reached
 }
 
 // Reset sets the clock to the wall clock, with which b445def9 compares the stored times.
@@ -76,10 +91,7 @@ func (c *Clock) Advance(now base.Instant) {
 
 // Convert returns the wall time that now corresponds to wall, which was stored with offset. It keeps 0 and record.Never.
 func (c *Clock) Convert(wall base.WallTime, offset time.Duration) base.WallTime {
-	if wall == 0 || wall == record.Never {
-		return wall
-	}
-	return max(wall.Add(offset-c.Offset), 1)
+	return record.ClockOffset{Value: offset, IsSet: true}.Convert(wall, c.Offset)
 }
 
 // GetSettledTime returns the current time wall without a forward step that has lasted for less than SettleTime.

@@ -75,21 +75,24 @@ func (r *Recorder) RecordStep(steps Steps, run *record.RunRecord, step record.St
 
 // BeginSleep returns the sleep step name, and how much of duration remains.
 func (r *Recorder) BeginSleep(
-	steps Steps, name string, duration time.Duration, now base.WallTime,
+	steps Steps, name string, duration time.Duration, now base.WallTime, clockOffset time.Duration,
 ) (step record.Step, remaining time.Duration, isSaved bool) {
 	saved, isSaved := steps.loadStep(record.SleepStep, name)
 	key := record.StepKey{Kind: record.SleepStep, Name: name}
 	r.sleepStep = record.Step{StepKey: key, Duration: cmp.Or(saved.Duration, duration), StartedAt: cmp.Or(saved.StartedAt, now)}
 	if isSaved {
-		duration = min(duration, getRemainingSleep(&saved, now))
+		duration = min(duration, getRemainingSleep(&saved, now, clockOffset))
 	}
 	return r.sleepStep, duration, isSaved
 }
 
 // BuildInterruptedSleep returns the step of the latest BeginSleep, for a sleep that a later attempt continues until wakeAt.
-func (r *Recorder) BuildInterruptedSleep(wakeAt base.WallTime) record.Step {
+func (r *Recorder) BuildInterruptedSleep(wakeAt base.WallTime, offset record.ClockOffset) record.Step {
 	interrupted := r.sleepStep
 	interrupted.Value = binary.AppendVarint(nil, int64(wakeAt))
+	if offset.IsSet {
+		interrupted.Value = binary.AppendVarint(interrupted.Value, int64(offset.Value))
+	}
 	return interrupted
 }
 

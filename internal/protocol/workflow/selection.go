@@ -32,6 +32,8 @@ type Wait struct {
 	Children []record.CallRecord
 	// MayHaveSignals is false if the run has no signal to look for.
 	MayHaveSignals bool
+	// ClockOffset is the current offset of the deadline clock, on which Decide compares the times of the cases. It is 0 before Format9.
+	ClockOffset time.Duration
 }
 
 // LoadSelection returns the value of the SelectStep name, which is zero if there is none.
@@ -66,12 +68,13 @@ func (s Steps) decideSelection(wait *Wait, selection *record.Selection, now base
 	signal, signalAt := s.findFirstSignal(wait)
 	childID, childAt := base.CallID{}, record.Never
 	for index := range wait.Children {
-		if child := &wait.Children[index]; child.State.IsFinal() && child.FinishedAt < childAt {
-			childID, childAt = child.ID, child.FinishedAt
+		if child := &wait.Children[index]; child.State.IsFinal() && child.FinishedAt.Add(child.FinishOffset) < childAt {
+			childID, childAt = child.ID, child.FinishedAt.Add(child.FinishOffset)
 		}
 	}
-	switch isDue := wait.Cases.HasTimeout && selection.TimeoutAt <= now; {
-	case isDue && selection.TimeoutAt < min(signalAt, childAt):
+	timeoutAt := selection.TimeoutOffset.Convert(selection.TimeoutAt, wait.ClockOffset)
+	switch isDue := wait.Cases.HasTimeout && timeoutAt <= now; {
+	case isDue && timeoutAt.Add(wait.ClockOffset) < min(signalAt, childAt):
 		selection.IsTimeout = true
 	case childAt < signalAt:
 		selection.Child = childID

@@ -43,14 +43,16 @@ func (s Steps) loadStep(kind record.StepKind, name string) (record.Step, bool) {
 func (s Steps) saveStep(step record.Step) { s.storage.SaveStep(s.runID, step) }
 
 // IsSleepOver reports whether the sleep step name, of duration, has nothing left to wait for.
-func (s Steps) IsSleepOver(name string, duration time.Duration, now base.WallTime) bool {
+func (s Steps) IsSleepOver(name string, duration time.Duration, now base.WallTime, clockOffset time.Duration) bool {
 	saved, isSaved := s.loadStep(record.SleepStep, name)
-	return duration <= 0 || isSaved && getRemainingSleep(&saved, now) <= 0
+	return duration <= 0 || isSaved && getRemainingSleep(&saved, now, clockOffset) <= 0
 }
 
-func getRemainingSleep(saved *record.Step, now base.WallTime) time.Duration {
-	wakeAt, _ := binary.Varint(saved.Value) // It is 0 for a complete step.
-	return time.Duration(base.WallTime(wakeAt) - now)
+func getRemainingSleep(saved *record.Step, now base.WallTime, clockOffset time.Duration) time.Duration {
+	wakeAt, byteCount := binary.Varint(saved.Value) // It is 0 for a complete step.
+	offset, offsetBytes := binary.Varint(saved.Value[max(byteCount, 0):])
+	wakeOffset := record.ClockOffset{Value: time.Duration(offset), IsSet: offsetBytes > 0}
+	return time.Duration(wakeOffset.Convert(base.WallTime(wakeAt), clockOffset) - now)
 }
 
 func findLastSequence(steps []record.Step) (last uint64) {

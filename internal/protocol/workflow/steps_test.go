@@ -62,16 +62,16 @@ func TestRepeatedErrorKeepsSequenceOfFirstError(t *testing.T) {
 func TestNextAttemptContinuesInterruptedSleep(t *testing.T) {
 	steps, _ := newMemorySteps()
 	var first, second Recorder
-	_, remaining, _ := first.BeginSleep(steps, "pause", 100, 1000)
+	_, remaining, _ := first.BeginSleep(steps, "pause", 100, 1000, 0)
 	require.Equal(t, time.Duration(100), remaining)
-	first.RecordStep(steps, &record.RunRecord{}, first.BuildInterruptedSleep(1100), 1010)
+	first.RecordStep(steps, &record.RunRecord{}, first.BuildInterruptedSleep(1100, record.ClockOffset{}), 1010)
 
-	step, remaining, isSaved := second.BeginSleep(steps, "pause", 100, 1070)
+	step, remaining, isSaved := second.BeginSleep(steps, "pause", 100, 1070, 0)
 	require.True(t, isSaved)
 	require.Equal(t, time.Duration(30), remaining)
 	require.Equal(t, base.WallTime(1000), step.StartedAt)
-	require.False(t, steps.IsSleepOver("pause", 100, 1099))
-	require.True(t, steps.IsSleepOver("pause", 100, 1100))
+	require.False(t, steps.IsSleepOver("pause", 100, 1099, 0))
+	require.True(t, steps.IsSleepOver("pause", 100, 1100, 0))
 }
 
 func TestSelectConsumesSignalOnlyIfItPrecedesTimeout(t *testing.T) {
