@@ -29,14 +29,18 @@ type cancelGate struct {
 // cancelCheck has the ids of the cancels in the outbox. The kernel has committed all earlier ones.
 type cancelCheck struct {
 	ids map[string]bool
-	// expiresAt is a monotonic time.
+	// expiresAt is on the monotonic clock of the Store, whose origin differs from the node's.
 	expiresAt time.Duration
 }
 
 // admitCall implements protocol.SendGate.
-func (a *Attachment) admitCall(call *record.CallRecord, now time.Duration) bool {
+func (a *Attachment) admitCall(call *record.CallRecord) bool {
 	id, isRelayed := call.GetOptions().Labels[Label]
-	if check := a.gate.latest.Load(); !isRelayed || check != nil && now < check.expiresAt && !check.ids[id] || !a.runtime.IsScheduleOwner() {
+	if !isRelayed {
+		return true
+	}
+	check := a.gate.latest.Load()
+	if check != nil && a.store.scheduler.Now().Monotonic < check.expiresAt && !check.ids[id] || !a.runtime.IsScheduleOwner() {
 		return true
 	}
 	a.gate.hasHeldCall.Store(true)

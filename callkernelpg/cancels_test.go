@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/gulmarfreight/callkernel"
+	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -48,12 +49,38 @@ func TestWaitingCallDoesNotOvertakeItsCancel(t *testing.T) {
 func TestGateHoldsRelayedCallsWithoutRecentCheck(t *testing.T) {
 	f := newFixture(t)
 	f.booking.Start()
-	a, relayed := &Attachment{runtime: f.attachment.runtime}, &record.CallRecord{Options: &record.CallOptions{Labels: map[string]string{Label: "id"}}}
-	assert.True(t, a.admitCall(&record.CallRecord{}, 0))
-	assert.False(t, a.admitCall(relayed, 0))
-	a.gate.latest.Store(&cancelCheck{expiresAt: time.Second})
-	assert.True(t, a.admitCall(relayed, 0))
-	assert.False(t, a.admitCall(relayed, time.Second))
+	a := &Attachment{store: f.store, runtime: f.attachment.runtime}
+	relayed, now := &record.CallRecord{Options: &record.CallOptions{Labels: map[string]string{Label: "id"}}}, f.store.scheduler.Now().Monotonic
+	assert.True(t, a.admitCall(&record.CallRecord{}))
+	assert.False(t, a.admitCall(relayed))
+	a.gate.latest.Store(&cancelCheck{expiresAt: now + time.Hour})
+	assert.True(t, a.admitCall(relayed))
+	a.gate.latest.Store(&cancelCheck{expiresAt: now})
+	assert.False(t, a.admitCall(relayed))
+}
+
+// shiftedScheduler has the monotonic clock of a Store that was opened an hour after its node.
+type shiftedScheduler struct{ base.Scheduler }
+
+func (s shiftedScheduler) Now() base.Instant {
+	now := s.Scheduler.Now()
+	now.Monotonic -= time.Hour
+	return now
+}
+
+func TestGateNeedsNoCommonClockOfStoreAndNode(t *testing.T) {
+	f := newFixture(t)
+	f.booking.Register = func(k *callkernel.Kernel) {
+		store, err := Open(f.ctx, f.nodeDB, "booking", f.options)
+		require.NoError(t, err)
+		store.scheduler.Scheduler = shiftedScheduler{store.scheduler.Scheduler}
+		attachment, err := store.Attach(f.ctx, k)
+		require.NoError(t, err)
+		Relay(attachment, charge, nil)
+	}
+	f.cluster.Start()
+	id := f.commitCall("order")
+	kerneltest.WaitUntil(t, "the call is done", func() bool { return f.getResult(id).State == callkernel.StateDone })
 }
 
 // beginOutage makes PostgreSQL unreachable for the nodes, and returns once payments has noticed that.

@@ -1,21 +1,17 @@
 package protocol
 
-import (
-	"time"
+import "github.com/gulmarfreight/callkernel/internal/record"
 
-	"github.com/gulmarfreight/callkernel/internal/record"
-)
-
-// SendGate reports whether call may be sent at the monotonic time now. It serves calls whose cancels commit in an outside database first.
+// SendGate reports whether call may be sent. It serves calls whose cancels commit in an outside database first.
 // It runs on the writer, and must not block. A call that it holds is like one whose message was lost, so a cancel stops it.
-type SendGate func(call *record.CallRecord, now time.Duration) bool
+type SendGate func(call *record.CallRecord) bool
 
 // SetSendGate must precede Start.
 func (m *Machine) SetSendGate(gate SendGate) { m.sendGate = gate }
 
 // passesSendGate notes c for RetryHeldCalls if it returns false.
 func (m *Machine) passesSendGate(c *call) bool {
-	c.delivery.isHeld = m.sendGate != nil && !m.sendGate(&c.CallRecord, m.now.Monotonic)
+	c.delivery.isHeld = m.sendGate != nil && !m.sendGate(&c.CallRecord)
 	return !c.delivery.isHeld
 }
 
