@@ -214,3 +214,32 @@ func TestCancelClosesRunOfRemovedHandlerWithoutAbortHook(t *testing.T) {
 		c.sim.WaitUntilIdle()
 	})
 }
+
+// ErrCancelled would say that the refund has no effect. Only a wait whose own context has ended may hide the result.
+func TestWaitOfCancelledHandlerWithRateLimitReportsNoCancelOfItsCall(t *testing.T) {
+	for _, outlastsCancel := range []bool{true, false} {
+		var waitErrs []error
+		runSingleInstance(t, nil, func(_ *callkerneltest.Simulation, k *callkernel.Kernel) {
+			refund.Handle(k, func(ctx context.Context, run *callkernel.Run, _ int) (intCommit, error) {
+				return nil, run.Sleep(ctx, "sleep", time.Minute)
+			})
+			charge.Handle(k, func(ctx context.Context, _ *callkernel.Run, _ int) (intCommit, error) {
+				if outlastsCancel {
+					ctx = context.WithoutCancel(ctx)
+				}
+				_, err := refund.CallAndWait(ctx, k, 1)
+				waitErrs = append(waitErrs, err)
+				return nil, err
+			}, callkernel.WithRateLimit(1, time.Hour))
+		}, func(c *virtualClient) {
+			id := c.callCharge()
+			c.sim.Sleep(10 * time.Minute)
+			require.Empty(c.t, waitErrs, "the handler waits for a permit")
+			require.NoError(c.t, c.cancelCall(id))
+			c.sim.WaitUntilIdle()
+			require.Len(c.t, waitErrs, 1)
+			require.NotErrorIs(c.t, waitErrs[0], callkernel.ErrCancelled)
+			require.Equal(c.t, outlastsCancel, waitErrs[0] == nil)
+		})
+	}
+}

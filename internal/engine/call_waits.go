@@ -55,8 +55,9 @@ func WaitInAttempt(
 	if hasAttemptContext {
 		_ = hasSlot.Wait(run.ctx) // An attempt that has ended needs no slot.
 	}
-	if permitErr := run.renewPermit(); permitErr != nil {
-		return permitErr
+	// That fails only once the attempt has ended, whose cause must not pass for the outcome of the call.
+	if run.renewPermit() != nil && ctx.Err() != nil {
+		return ctx.Err()
 	}
 	if !hasAttemptContext {
 		return run.replaceRefusal(id, err)
