@@ -41,7 +41,7 @@ func (m *Machine) replaceIncarnation(known []base.Incarnation) {
 	meta.FileIdentity, meta.Confirmed, meta.Running = m.fencing.FileIdentity, true, false
 	meta.RemovalsBeforeLoss = meta.KnownRemovals
 	if m.hasFormat(record.Format9) && m.recovery.GetReason() == "" {
-		meta.RecoveryCause, meta.WasReplicaAtLoss = meta.Fence, m.recovery.IsReplica()
+		meta.RecoveryCause, meta.WasForced = meta.Fence, m.recovery.IsForcedReplica()
 	}
 	meta.Shards = record.ShardState{IsTracked: true} // The backup may precede a shard move of release b445def9.
 	m.fencing.RequireConfirmations(nil)              // The new incarnation has no commit to lose.

@@ -179,8 +179,11 @@ func (r *Recovery) AssessRisks(now base.WallTime) (assessed []CallRisk) {
 	divergentMethods := r.findDivergentMethods()
 	for _, c := range r.instance.ListCallsInDoubt() {
 		risk, hasNoEvidence := risks[c.Method.Service], c.Risk == record.NoRisk || c.Risk == record.RiskOfUnlistedRun
-		mayHaveDuplicate := risk == record.RiskOfLostRun || divergentMethods[c.Method.String()]
-		if risk != record.RiskOfUnlistedRun && mayHaveDuplicate && r.mayBeUncommitted(c, false) {
+		// The repetition of a finished recovery has new evidence only for the calls whose callee that one did not reach.
+		isUndecided := r.reason.Get() != "" || c.Risk == record.RiskOfUnlistedRun
+		hasListedDuplicate := (r.isReplica || r.mayBeInForcedTail(c)) && divergentMethods[c.Method.String()]
+		mayHaveDeletedDuplicate := r.mayBeInForcedTail(c) && risk == record.RiskOfLostRun
+		if risk != record.RiskOfUnlistedRun && isUndecided && (hasListedDuplicate || mayHaveDeletedDuplicate) {
 			risk = record.RiskOfDuplicate
 		}
 		if c.Inherited && !c.Method.IsTimer() && hasNoEvidence {

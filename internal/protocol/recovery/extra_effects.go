@@ -19,8 +19,8 @@ type divergence struct {
 	unacknowledgedRuns map[record.Binding]unacknowledgedRun
 	// unmatchedCalls and unmatchedRuns have the records that may be missing from the lost history, and that no peer has listed.
 	unmatchedCalls, unmatchedRuns map[record.Binding]bool
-	// mayHaveUncommittedRuns is false for a backup, also when its recovery is repeated.
-	mayHaveUncommittedRuns bool
+	// hasForcedTail says that the latest loss may have left log entries that no group had committed.
+	hasForcedTail bool
 	// openRuns are the peers' open runs of calls in doubt, which the result of another run may yet settle.
 	openRuns []PeerRun
 	// lastRecordAt is when the latest call or run of an earlier incarnation in this database was created, or 0.
@@ -83,7 +83,7 @@ func (r *Recovery) loadLocalOutcomes(isLost bool) {
 	r.divergence = divergence{
 		runsWithoutEffect: map[record.Binding]bool{}, callsWithoutEffect: map[base.CallID]bool{},
 		unacknowledgedRuns: map[record.Binding]unacknowledgedRun{}, unmatchedCalls: map[record.Binding]bool{}, unmatchedRuns: map[record.Binding]bool{},
-		mayHaveUncommittedRuns: r.isReplica && (isLost || r.reason.Get() != "") || !isLost && r.meta.WasReplicaAtLoss,
+		hasForcedTail: r.mayHaveForcedTail(isLost),
 	}
 	noteRecord := func(id record.ChannelID, createdAt base.WallTime) {
 		if id != 0 && (isLost || r.instance.GetChannel(id).Predecessor != 0) {
@@ -92,7 +92,7 @@ func (r *Recovery) loadLocalOutcomes(isLost bool) {
 	}
 	r.scanRecords(func(stored *record.CallRecord) {
 		noteRecord(stored.Channel, stored.CreatedAt)
-		r.noteUnacknowledgedCall(stored, isLost)
+		r.noteUnacknowledgedCall(stored)
 	}, func(stored *record.RunRecord) {
 		if stored.Inherited && stored.State.IsFinal() {
 			r.NoteUnacknowledgedRun(stored)

@@ -85,6 +85,8 @@ type Recovery struct {
 	isCatchingUp      undo.Value[bool]
 	// isReplica says that the database was last trusted in a group, or is the backup of a forced replica.
 	isReplica bool
+	// isForcedReplica is the result of IsForcedReplica.
+	isForcedReplica bool
 	// isBackup says that the database was a backup when the recovery began.
 	isBackup bool
 	// earlierFindings belong to a loss before the latest one.
@@ -120,6 +122,8 @@ func New(options Options) *Recovery {
 		scansByPeer: map[string]*Scan{}, reason: undo.NewValue(meta.GetUnfinishedRecovery()),
 		isReplica: strings.HasPrefix(meta.FileIdentity, record.GroupIdentityPrefix) || meta.IsForcedBackup(),
 		isBackup:  meta.FileIdentity == record.BackupFileIdentity,
+
+		isForcedReplica: meta.FileIdentity == record.ForcedFileIdentity || meta.IsForcedBackup(),
 	}
 	for _, name := range slices.Sorted(slices.Values(r.instance.GetDirectory().ListNames())) {
 		if name != r.self.Name {
@@ -141,8 +145,8 @@ func (r *Recovery) FindScan(peer string) *Scan {
 	return nil
 }
 
-// IsReplica reports whether the database was last trusted in a group, or is the backup of a forced replica.
-func (r *Recovery) IsReplica() bool { return r.isReplica }
+// IsForcedReplica reports whether the database was a forced replica, or the backup of one, when the recovery began.
+func (r *Recovery) IsForcedReplica() bool { return r.isForcedReplica }
 
 // IsCatchingUp reports whether phase 2 has begun.
 func (r *Recovery) IsCatchingUp() bool { return r.isCatchingUp.Get() }

@@ -25,26 +25,31 @@ func (r *Recovery) NoteUnacknowledgedRun(run *record.RunRecord) {
 	}
 	binding := record.Binding{ChannelTag: r.instance.GetChannel(run.Channel).ComputeIncomingTag(r.meta.Incarnation), Sequence: run.Sequence}
 	r.unacknowledgedRuns[binding] = unacknowledgedRun{run.ID, run.State, r.instance.ComputeResponseDigest(run)}
-	if r.mayHaveUncommittedRuns {
+	if r.hasForcedTail {
 		r.unmatchedRuns[binding] = true
 	}
 }
 
-// noteUnacknowledgedCall takes any stored call. isLost is that of loadLocalOutcomes.
-func (r *Recovery) noteUnacknowledgedCall(c *record.CallRecord, isLost bool) {
-	if c.Channel != 0 && c.Sequence != 0 && c.RunCounter == 0 && !c.State.IsFinal() &&
-		(c.Risk == record.RiskOfDuplicate || r.mayBeUncommitted(c, isLost)) {
+// noteUnacknowledgedCall takes any stored call.
+func (r *Recovery) noteUnacknowledgedCall(c *record.CallRecord) {
+	if c.Channel != 0 && c.Sequence != 0 && c.RunCounter == 0 && !c.State.IsFinal() && r.mayBeInForcedTail(c) {
 		tag := r.instance.GetChannel(c.Channel).ComputeOutgoingTag(r.meta.Incarnation)
 		r.unmatchedCalls[record.Binding{ChannelTag: tag, Sequence: c.Sequence}] = true
 	}
 }
 
-// mayBeUncommitted reports whether c may be missing from the lost history, unless a finished recovery has decided that.
-func (r *Recovery) mayBeUncommitted(c *record.CallRecord, isLost bool) bool {
-	// The repetition of a finished recovery has new evidence only for the calls whose callee that one did not reach.
-	isUndecided := isLost || r.reason.Get() != "" || c.Risk == record.RiskOfUnlistedRun
-	// A backup can follow the incomplete recovery of a forced replica, whose only trace is that risk.
-	return isUndecided && (r.isReplica || r.isBackup && c.Risk == record.RiskOfUnlistedRun)
+// mayHaveForcedTail returns divergence.hasForcedTail. isLost is that of loadLocalOutcomes.
+func (r *Recovery) mayHaveForcedTail(isLost bool) bool {
+	if isUnfinished := r.reason.Get() != ""; isUnfinished {
+		isStored := r.meta.RecoveryCause != "" // An earlier format has only the identity of the group.
+		return r.isForcedReplica || r.meta.WasForced || !isStored && r.isReplica
+	}
+	return r.isForcedReplica || !isLost && r.meta.WasForced
+}
+
+// mayBeInForcedTail also covers a backup that follows the incomplete recovery of a forced replica, whose trace is a risk.
+func (r *Recovery) mayBeInForcedTail(c *record.CallRecord) bool {
+	return r.hasForcedTail || r.isBackup && c.Risk == record.RiskOfUnlistedRun
 }
 
 // hasOtherResponse reports whether this database has run a done call to another result than the caller has. Both histories draw run

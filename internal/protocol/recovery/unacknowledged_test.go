@@ -37,7 +37,8 @@ func newStoredDatabase(t *testing.T, fileIdentity string) *storedDatabase {
 			LastSequence: 1, Received: record.SequenceSet{Watermark: 1},
 		}},
 	}
-	d.meta.MarkRecoveryUnfinished("it has lost commits")
+	d.meta.RecoveryCause = "it has lost commits"
+	d.meta.MarkRecoveryUnfinished(d.meta.RecoveryCause)
 	return d
 }
 
@@ -123,6 +124,7 @@ func TestUnacknowledgedCallOfForcedReplicaDoesNotAccountForDeletedRun(t *testing
 		"deleted run": {record.ForcedFileIdentity, nil, 1, record.RiskOfDuplicate},
 		"listed run":  {record.ForcedFileIdentity, []wire.LateResult{listedRun}, 0, record.NoRisk},
 		"backup":      {record.BackupFileIdentity, nil, 0, record.NoRisk},
+		"rollback":    {record.GroupIdentityPrefix + "1", nil, 0, record.NoRisk},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newStoredDatabase(t, test.fileIdentity)

@@ -16,6 +16,7 @@ import (
 	"github.com/gulmarfreight/callkernel/internal/testing/netfault"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/cluster"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/disk"
+	"github.com/gulmarfreight/callkernel/internal/testing/sim/network"
 	"github.com/gulmarfreight/callkernel/internal/testing/sim/world"
 	"github.com/gulmarfreight/callkernel/internal/testing/workload"
 )
@@ -358,7 +359,13 @@ func TestFirstHandshakeFollowsFailover(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		repair := cutLinks(f.caller.Instance, netfault.AllPeers)
+		// Init would wait for a node that accepts a connection and drops its messages.
+		setCallerLinks := func(state network.LinkState) {
+			for _, m := range f.machines {
+				f.caller.Host.SetLinkState(m.Host, state)
+			}
+		}
+		setCallerLinks(network.LinkDown)
 		for _, instance := range f.Instances {
 			instance.Start()
 		}
@@ -368,7 +375,7 @@ func TestFirstHandshakeFollowsFailover(t *testing.T) {
 		leader := f.findPreferredMachine()
 		endOutage := f.caller.BeginOutage()
 		f.caller.Kill()
-		repair()
+		setCallerLinks(network.LinkUp)
 		normalLatency := leader.Disk.SyncLatency
 		leader.Disk.SyncLatency = world.Latency{Typical: 20 * time.Second}
 		endOutage()

@@ -101,7 +101,9 @@ func TestFenceStoresNoRunOfItsRolledBackTransaction(t *testing.T) {
 		informed.Process.Pause()
 		require.NoError(t, o.restoreInPlace(source))
 		o.clearObjectors()
+		informed.Host.RemoveAddress(informed.Address) // Init would wait for a paused node that it can dial.
 		s.caller = s.addPeer("gateway")
+		informed.Host.AddAddress(informed.Address)
 		s.callee.forceConfirmation()
 		s.requireStateAfter(20*time.Millisecond, s.commitCall(shortPlan), callkernel.StateDone)
 
