@@ -92,6 +92,7 @@ func (m *Machine) deliverCall(c *call) {
 		m.reportOverdue(s, &d.probe, c, c.Sequence)
 	}
 	m.probeInheritedMark(c, s)
+	m.deliverLateCancel(c)
 }
 
 // awaitAnswer starts the timeout of a message about c that was just sent on s.

@@ -43,6 +43,7 @@
 //	70, 71        SignalBatch, SignalAck
 //	100 to 103    PermitDemand, PermitGrant, ShareQuery, ShareReport (version 6)
 //	110, 111      EffectQuery, EffectReport (version 7)
+//	112           LateCancel (version 7)
 //
 // The header and the first two fields of Hello are the same in every version, so peers without a common one can report
 // unsupported_version. A field outside its range closes the connection with malformed_frame, as do more than 65,536 messages, or lists

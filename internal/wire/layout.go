@@ -165,6 +165,8 @@ func newInfrequentMessage(kind messageKind) Message {
 		return new(SignalBatch)
 	case kindSignalAck:
 		return new(SignalAck)
+	case kindLateCancel:
+		return new(LateCancel)
 	case kindEffectQuery:
 		return new(EffectQuery)
 	case kindEffectReport:

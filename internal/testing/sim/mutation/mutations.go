@@ -111,7 +111,7 @@ var faultMutations = []mutation{
 		`c.Phase != record.PhaseBound`, `c.RunCounter == 0`},
 	{"cancel_sent_once", "protocol", "sendCancel",
 		`d := &c.delivery`, `d := &c.delivery; d.cancelReceived = true`},
-	{"disabled_cancel_stops_run", "protocol", "receiveCancel",
+	{"disabled_cancel_stops_run", "protocol", "cancelOpenRun",
 		`r.CancelDisabled`, `false`},
 	{"late_child_not_compensated", "protocol", "reportToParent",
 		`child.State == base.StateDone`, `child.State == base.StateDone && !child.IsCancelRequested()`},
