@@ -2,6 +2,7 @@ package apitest_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -167,4 +168,14 @@ func TestFirstRedriveReportsTerminatedChildInsteadOfRepeatingIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRedriveRepeatsEachAbortedChildWhoseErrorWasCollected(t *testing.T) {
+	runSimulatedBooking(t, func(b *simulatedBooking) {
+		b.startCall(handleWithoutCommit(book, func(ctx context.Context, run *callkernel.Run) error {
+			return errors.Join(newTimedChildStep(payByTransfer, "deposit")(ctx, run), newTimedChildStep(payByTransfer, "fee")(ctx, run))
+		}), handleWithoutCommit(payByTransfer, b.newOutsideStep("transfer")), b.registerAbortHook(payByTransfer, 0, nil))
+		b.redriveCall()
+		b.requireStatus(callkernel.StateDone, "")
+	})
 }

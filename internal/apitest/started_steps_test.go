@@ -324,3 +324,26 @@ func TestShortHandlerRedrivesLongRunOnlyIfNoEffectStands(t *testing.T) {
 		})
 	}
 }
+
+func TestRedriveRepeatsOnlyLastIterationOfLoopOverOneStep(t *testing.T) {
+	runSimulatedBooking(t, func(b *simulatedBooking) {
+		b.startCall(func(k *callkernel.Kernel) {
+			book.Handle(k, func(ctx context.Context, run *callkernel.Run, _ int) (_ intCommit, err error) {
+				for _, provider := range []string{"card", "transfer"} {
+					if _, err = callkernel.Do(ctx, run, "pay", func(context.Context) (bool, error) {
+						if b.effects = append(b.effects, provider); b.hasOutage {
+							return false, errors.New(provider + " has not responded")
+						}
+						return true, nil
+					}); err == nil {
+						break
+					}
+				}
+				return nil, err
+			}, callkernel.WithRetryPolicy(callkernel.RetryPolicy{MaxAttempts: 1}))
+		})
+		b.redriveCall()
+		b.requireStatus(callkernel.StateDone, "")
+		require.Equal(b.t, []string{"card", "transfer", "transfer"}, b.effects)
+	})
+}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -37,7 +38,7 @@ func (m *Machine) queryEffect(child *record.CallRecord) wire.EffectState {
 	if s := ch.peer.session; s == nil {
 		m.requestConnection(ch.peer)
 	} else if s.hasVersion7() {
-		m.sendAfterCommit(s, &wire.EffectQuery{CallID: child.ID, Origin: getStepOrigin(child)})
+		m.sendAfterCommit(s, &wire.EffectQuery{CallID: child.ID, Origin: getStepOrigin(child), Method: child.Method})
 	} else {
 		return wire.EffectUnknown
 	}
@@ -64,13 +65,25 @@ func (m *Machine) findChannelOfSteps(child *record.CallRecord) *channel {
 }
 
 func (m *Machine) receiveEffectQuery(s *session, query *wire.EffectQuery) {
-	state := wire.EffectUnknown
-	redrive := record.RunRecord{Redrive: &record.RunRedrive{Origin: query.Origin, Redrives: query.CallID}}
-	if failed, err := m.loadFailedRun(&redrive, s.channel.Peer); err == nil {
-		state = workflow.NewSteps(m.storage, failed.ID).AssessUndoing(redriveCalls{machine: m}, failed)
-	}
 	m.forceCommit() // A deposed leader lacks the later re-drives.
-	m.sendAfterCommit(s, &wire.EffectReport{CallID: query.CallID, State: state})
+	m.sendAfterCommit(s, &wire.EffectReport{CallID: query.CallID, State: m.getEffectState(s.channel.Peer, query)})
+}
+
+// getEffectState answers the query of the instance caller.
+func (m *Machine) getEffectState(caller string, query *wire.EffectQuery) wire.EffectState {
+	if !m.started.Get() { // The handler may yet be registered.
+		return wire.EffectPending
+	}
+	target := cmp.Or(m.methods[query.Method], newMethod(query.Method))
+	redrive := record.RunRecord{Redrive: &record.RunRedrive{Origin: query.Origin, Redrives: query.CallID}}
+	switch failed, err := m.loadFailedRun(&redrive, caller); {
+	case failed.ID == 0 && target.has(ShortHandler), target.policy.IsTransactional && len(m.storage.ListSteps(failed.ID)) == 0:
+		return wire.EffectTransactional
+	case err != nil:
+		return wire.EffectUnknown
+	default:
+		return workflow.NewSteps(m.storage, failed.ID).AssessUndoing(redriveCalls{machine: m, method: target}, failed)
+	}
 }
 
 func (m *Machine) receiveEffectReport(report *wire.EffectReport) {

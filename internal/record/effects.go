@@ -1,6 +1,10 @@
 package record
 
-import "github.com/gulmarfreight/callkernel/internal/base"
+import (
+	"strings"
+
+	"github.com/gulmarfreight/callkernel/internal/base"
+)
 
 // A Do may have taken effect from its start, until its function returns a permanent error or the abort hook undoes it. A long handler
 // without steps counts as one Do, and a missing record counts as an effect (journal/started-steps.md).
@@ -32,22 +36,29 @@ func (s *Step) MayHaveEffect(isAborted bool, childMayHaveEffect func(base.CallID
 	return s.HasOutsideWork() && !isAborted
 }
 
-// MayHideStep reports whether a run that has ended with runErr may have been in a Do of which it has no record.
-// recordsStarts is RunRecord.RecordsStarts.
-func MayHideStep(recordsStarts bool, runErr *base.Error) bool {
+// MayHideStep reports whether the run of the call id, which has ended with runErr, may have been in a Do of which it has no record.
+// recordsStarts is RunRecord.RecordsStarts. A handler that returns the cancel or the termination of another call is in no Do.
+func MayHideStep(recordsStarts bool, id base.CallID, runErr *base.Error) bool {
 	if recordsStarts || runErr == nil {
 		return false
 	}
 	switch runErr.Code {
-	case base.CodeCancelled, base.CodeDeadlineExceeded, base.CodeTerminated, base.CodeAttemptTimeout, base.CodeProcessCrashed:
-		return true
+	case base.CodeCancelled, base.CodeDeadlineExceeded:
+		return runErr.Message == "" // Only a caller adds one.
+	case base.CodeTerminated:
+		return strings.HasPrefix(runErr.Message, "call "+id.String()+" ")
 	default:
-		return false
+		return IsAttemptLimitError(runErr)
 	}
+}
+
+// IsAttemptLimitError reports whether err is one with which RetryPolicy.MaxAttempts can end a run during a Do.
+func IsAttemptLimitError(err *base.Error) bool {
+	return err != nil && (err.Code == base.CodeAttemptTimeout || err.Code == base.CodeProcessCrashed)
 }
 
 // MayHaveEffect reports whether the run has failed or was cancelled, and one of its steps could have had an effect at that time.
 func (r *RunRecord) MayHaveEffect() bool {
 	mayHaveStarted := r.Attempt > 0 || r.Redrive != nil
-	return r.State.IsFinal() && r.State != base.StateDone && mayHaveStarted && (!r.HasNoEffect || MayHideStep(r.RecordsStarts, r.Error))
+	return r.State.IsFinal() && r.State != base.StateDone && mayHaveStarted && (!r.HasNoEffect || MayHideStep(r.RecordsStarts, r.CallID, r.Error))
 }

@@ -83,7 +83,8 @@ func (c *CallRecord) MayHaveEffect() bool {
 		return !c.IsCompensated
 	}
 	mayHaveStarted := c.Attempt > 0 || !c.GetOptions().Origin.IsZero() || c.Error != nil && c.Error.Code == base.CodeResolved
-	return mayHaveStarted && (!c.HasNoEffect || MayHideStep(c.RecordsStarts, c.Error))
+	mayHideStep := !c.RecordsStarts && c.State == base.StateCancelled || MayHideStep(c.RecordsStarts, c.ID, c.Error)
+	return mayHaveStarted && (!c.HasNoEffect || mayHideStep)
 }
 
 // IsRefusedRedrive reports whether the call is a re-drive that was refused, or terminated before its handler started.

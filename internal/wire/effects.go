@@ -27,12 +27,15 @@ const (
 	EffectUndone EffectState = 2
 	// EffectKept says that an effect may stand, and that no hook has undone any.
 	EffectKept EffectState = 3
+	// EffectTransactional says that the callee has no steps of the call, and that its handler works only in a transaction.
+	EffectTransactional EffectState = 4
 )
 
 // EffectQuery asks a callee for the EffectReport of a failed or cancelled call.
 type EffectQuery struct {
 	// Origin is the call under whose id the callee keeps the steps of the call CallID.
 	CallID, Origin base.CallID
+	Method         base.MethodName
 }
 
 // EffectReport answers an EffectQuery.
@@ -47,6 +50,7 @@ func (*EffectReport) getKind() messageKind { return kindEffectReport }
 func (m *EffectQuery) codeFields(c binenc.Coder) binenc.Coder {
 	c.CallID(&m.CallID)
 	c.CallID(&m.Origin)
+	c.MethodName(&m.Method)
 	return c
 }
 
@@ -57,9 +61,9 @@ func (m *EffectReport) codeFields(c binenc.Coder) binenc.Coder {
 }
 
 func (m *EffectQuery) validateFields() error {
-	return cmp.Or(checkCallID(m.CallID), checkCallID(m.Origin))
+	return cmp.Or(checkCallID(m.CallID), checkCallID(m.Origin), checkMethod(m.Method))
 }
 
 func (m *EffectReport) validateFields() error {
-	return cmp.Or(checkCallID(m.CallID), checkRange("State", m.State, EffectUnknown, EffectKept))
+	return cmp.Or(checkCallID(m.CallID), checkRange("State", m.State, EffectUnknown, EffectTransactional))
 }

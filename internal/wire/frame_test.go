@@ -99,7 +99,7 @@ func newSampleFrame() Frame {
 			&ShareQuery{Limit: "provider", Nonce: 5, Fingerprint: 6},
 			&ShareReport{Limit: "provider", Nonce: 5, HasChanged: true},
 			&Status{Sequence: 9, CallID: id, RunID: 40, Counter: 3, State: base.StateFailed, HasNoEffect: true, RecordsStarts: true},
-			&EffectQuery{CallID: id, Origin: base.CallID{Epoch: 7, Counter: 8}},
+			&EffectQuery{CallID: id, Origin: base.CallID{Epoch: 7, Counter: 8}, Method: method},
 			&EffectReport{CallID: id, State: EffectUndone},
 			&RecordPage{
 				After: 3, Summary: &RecordSummary{CollectedThrough: 2}, ResponseDigests: []uint64{0x0102030405060708},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
+	"github.com/gulmarfreight/callkernel/internal/wire"
 )
 
 // stepMap stores the steps of one run. Its other methods panic.
@@ -63,8 +64,10 @@ func TestRedriveOfEarlierReleaseKeepsErrorBeforeUnrecordedWork(t *testing.T) {
 		"later step error": {base.CodeHandlerFailed, []record.Step{card, newErrorStep("transfer", 2)}},
 	} {
 		for _, recordsStarts := range []bool{false, true} {
-			failed := record.FailedRun{Error: &base.Error{Code: test.code}, RecordsStarts: recordsStarts}
-			plan, err := newStoredSteps(test.steps...).PlanReuse(settledCalls{}, failed, &record.RunRedrive{})
+			id := base.CallID{Epoch: 1, Counter: 1}
+			runErr := &base.Error{Code: test.code, Message: "call " + id.String() + " was terminated"}
+			failed := record.FailedRun{CallID: id, Error: runErr, RecordsStarts: recordsStarts}
+			plan, err := newStoredSteps(test.steps...).PlanReuse(settledCalls{}, failed, &record.RunRedrive{Origin: id})
 			require.NoError(t, err)
 			require.Equal(t, !recordsStarts, plan.isReplayed(plan.stepsByKey[card.StepKey]), name)
 			for _, step := range test.steps[1:] {
@@ -84,5 +87,51 @@ func TestRedriveKeepsErrorBeforeFailedChildOfEarlierRelease(t *testing.T) {
 		plan := newTestPlan(record.FailedRun{RecordsStarts: true}, []record.Step{card, childStep}, map[base.CallID]*record.CallRecord{child.ID: child})
 		require.Equal(t, !recordsStarts, plan.isReplayed(plan.stepsByKey[card.StepKey]))
 		require.False(t, plan.isReplayed(plan.stepsByKey[childStep.StepKey]))
+	}
+}
+
+// childCalls has one child, whose callee reports state.
+type childCalls struct {
+	settledCalls
+
+	child          record.CallRecord
+	state          wire.EffectState
+	hasMaxAttempts bool
+}
+
+func (c childCalls) ReadCall(base.CallID) (record.CallRecord, error) { return c.child, nil }
+func (c childCalls) QueryEffect(*record.CallRecord) wire.EffectState { return c.state }
+func (childCalls) LacksFailedSteps(*record.CallRecord) bool          { return false }
+func (c childCalls) HasMaxAttempts() bool                            { return c.hasMaxAttempts }
+
+func newFailedChildSteps(id base.CallID, sequence uint64) []record.Step {
+	return []record.Step{
+		{StepKey: cardKey, Value: []byte(id.String()), Sequence: sequence},
+		{StepKey: record.StepKey{Kind: record.FailureStep, Name: cardKey.Name}, Sequence: sequence + 1, FirstSequence: sequence + 1},
+	}
+}
+
+func TestRedriveOfEarlierReleaseRepeatsChildWhoseErrorItsHandlerReturned(t *testing.T) {
+	id := base.CallID{Epoch: 1, Counter: 2}
+	for _, code := range []base.Code{base.CodeAttemptTimeout, base.CodeTerminated, base.CodeDeadlineExceeded} {
+		for _, hasMaxAttempts := range []bool{false, true} {
+			childErr := &base.Error{Code: code, Message: "call " + id.String() + " has ended"}
+			calls := childCalls{child: record.CallRecord{ID: id, State: base.StateFailed, Attempt: 1, Error: childErr}, hasMaxAttempts: hasMaxAttempts}
+			plan, err := newStoredSteps(newFailedChildSteps(id, 1)...).PlanReuse(calls, record.FailedRun{Error: childErr}, &record.RunRedrive{})
+			require.NoError(t, err)
+			require.Equal(t, hasMaxAttempts && code == base.CodeAttemptTimeout, plan.isReplayed(plan.stepsByKey[cardKey]), code)
+		}
+	}
+}
+
+func TestExpiredChildOfEarlierReleaseHasNoEffectIfItsHandlerIsShort(t *testing.T) {
+	id := base.CallID{Epoch: 1, Counter: 2}
+	steps := append(newFailedChildSteps(id, 2), record.Step{StepKey: record.StepKey{Kind: record.ValueStep, Name: "hold"}, Sequence: 1})
+	for _, hasNoEffect := range []bool{false, true} {
+		for _, state := range []wire.EffectState{wire.EffectUnknown, wire.EffectTransactional} {
+			calls := childCalls{child: record.CallRecord{ID: id, State: base.StateCancelled, Attempt: 1, HasNoEffect: hasNoEffect}, state: state}
+			_, err := newStoredSteps(steps...).PlanReuse(calls, record.FailedRun{IsAborted: true}, &record.RunRedrive{})
+			require.Equal(t, hasNoEffect && state == wire.EffectTransactional, err == nil, err)
+		}
 	}
 }

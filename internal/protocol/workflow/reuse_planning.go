@@ -1,6 +1,9 @@
 package workflow
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
@@ -17,6 +20,8 @@ type Calls interface {
 	LacksFailedSteps(child *record.CallRecord) bool
 	// QueryEffect returns what the callee of the failed or cancelled child has reported, and asks it again.
 	QueryEffect(child *record.CallRecord) wire.EffectState
+	// HasMaxAttempts reports whether the handler of the failed run has an explicit RetryPolicy.MaxAttempts.
+	HasMaxAttempts() bool
 	// TraceCompensations is called if the compensations of the call failedID, or the children in its steps, are not settled.
 	TraceCompensations(failedID base.CallID, steps []record.Step)
 }
@@ -71,10 +76,18 @@ func (s Steps) readSettledSteps(calls Calls, failed record.FailedRun) (*failedSt
 	if err := checkSubmittedCompensations(calls, failed.CallID, steps); err != nil {
 		return nil, err
 	}
-	if record.MayHideStep(failed.RecordsStarts, failed.Error) {
+	if record.MayHideStep(failed.RecordsStarts, failed.CallID, failed.Error) && !isLimitErrorOfChild(calls, failed.Error, children) {
 		steps = append(steps, record.Step{StepKey: record.UnrecordedStepKey, Sequence: findLastSequence(steps) + 1})
 	}
 	return &failedSteps{failed, steps, children}, nil
+}
+
+// isLimitErrorOfChild reports whether the handler has returned runErr from one of children, instead of reaching its own limit in a Do.
+func isLimitErrorOfChild(calls Calls, runErr *base.Error, children map[base.CallID]*record.CallRecord) bool {
+	return record.IsAttemptLimitError(runErr) && !calls.HasMaxAttempts() &&
+		slices.ContainsFunc(slices.Collect(maps.Values(children)), func(child *record.CallRecord) bool {
+			return child.Error != nil && child.Error.Code == runErr.Code
+		})
 }
 
 // InheritSteps gives the run of s the steps that plan reuses, and the tokens of their callbacks.
