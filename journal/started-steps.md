@@ -30,7 +30,7 @@ A child's status precedes its `OnAbort`. With the rule alone, a booking with a c
 | Delay the status until the hook commits | A failing hook would delay every timeout of the parent |
 | Repeat the child on the condition that it is undone | The parent repeats its hold first, and may then take a branch that never reaches the child |
 | Send a second status | It needs its own acknowledgement and retention, for every failed child, and it has to wait for the grandchildren too |
-| Ask the callee when a re-drive would be refused | Chosen. Nothing is stored, the callee asks about its own children in the same way, and other re-drives do not depend on it |
+| Ask the callee when the answer can change the plan | Chosen. Nothing is stored, the callee asks about its own children in the same way, and other re-drives do not depend on it |
 
 The same answer decides whether a callback's token is renewed. A callee of wire version 6 cannot answer, which counts as an effect.
 
@@ -48,6 +48,8 @@ The new step kinds are rows that 6209476b ignores, so they are written before th
 ## Wrong guesses
 
 - A started step lasts until the end of its run, so it follows the end of each child. That made a refused child final for a `Do` that only waited for it. A refusal ends the parent at once, so it is exempt.
+- A model tester found four re-drives that my first version kept from succeeding: [an aborted child](bugs/redrive-keeps-failure-of-aborted-child.md), [a loop](bugs/redrive-replays-errors-of-retry-loop.md),
+  [a returned error](bugs/redrive-replays-error-of-old-child.md) and [a short child](bugs/old-short-child-causes-redrive-refusal.md) of 6209476b. None repeated an effect.
 - Generated program 1,900 paid on two branches. Its fallback was outside steps after a permanent error, which is the limit in [the re-drive of a prefix](redrive-prefix.md#the-limit).
   The check now tolerates that only across a re-drive, and only for an enclosing branch.
 
