@@ -45,6 +45,9 @@ the retention had deleted them before the old machines returned. So a new histor
 Every new history also waits until its predecessor has had no mark for 4 s, on the node's
 monotonic clock or by two times of the store. A writer that was seen to be live extends that wait by as long, up to 10 minutes, so that a forgotten drill does not win during a restart of production.
 
+The first version took a history without a mark for one without a writer. The reproduction then failed in 3 of 5 runs, in which the drill began before production's first mark.
+Such a history now needs the full wait, and its later segments and parts count as activity, since a chain has no marks during its base copy.
+
 **Limit.** A drill that starts while production is down looks like its recovery. Production then reports that it was replaced.
 
 ## Stores

@@ -12,7 +12,7 @@ import (
 // extends the latest history, or if a recovery has replaced its own.
 
 const (
-	// minWriterTimeout is the least time without a new mark after which the writer of a history counts as stopped.
+	// minWriterTimeout is the least time without activity after which the writer of a history counts as stopped.
 	minWriterTimeout = 4 * time.Second
 	// maxWriterTimeout bounds the extension of that timeout by the time for which the writer was seen to be live.
 	maxWriterTimeout = 10 * time.Minute
@@ -23,13 +23,15 @@ const (
 var (
 	errOtherWriter = errors.New("another deployment with the same lock writes to the archive, so this one does not; " +
 		"stop one of them, or give it another archive or ArchiveConfig.ReadOnly")
-	// errAwaitingTimeout is no problem: the latest history has a recent mark, but has had no further one yet.
+	// errAwaitingTimeout is no problem: the writer of the latest history has been neither seen nor absent for its timeout.
 	errAwaitingTimeout = errors.New("the writer of the latest history may still run")
 )
 
 // writerActivity changes while a node extends a history.
 type writerActivity struct {
 	mark mark
+	// objectCount counts the segments and parts that can be later than mark.
+	objectCount int
 	// unreadableAt is the latest Object.ModifiedAt of the marks that have another key, in Unix nanoseconds, or 0.
 	unreadableAt int64
 }
@@ -57,7 +59,7 @@ func (s *Shipper) checkMayReplace(ctx context.Context, bases []baseName, reader 
 	latest := bases[len(bases)-1]
 	err := s.checkNotSuperseded(ctx, latest, bases)
 	if err == nil {
-		err = s.checkWriterHasStopped(latest.history, reader, storeTime)
+		err = s.checkWriterHasStopped(ctx, latest, reader, storeTime)
 	}
 	if s.isRefused = err != nil; s.isRefused {
 		return err
@@ -108,20 +110,46 @@ func (s *Shipper) checkNotSuperseded(ctx context.Context, latest baseName, bases
 	return nil
 }
 
-// checkWriterHasStopped measures the time without a new mark of h on this node's monotonic clock, and on the clock of the store.
-func (s *Shipper) checkWriterHasStopped(h history, reader *Reader, storeTime time.Time) error {
-	isRelevant := func(m mark) bool { return m.instance == s.source.Instance && m.history.compare(h) >= 0 }
-	current, latestAt := writerActivity{mark: reader.findMark(s.source.Instance, isRelevant)}, time.Time{}
+// readWriterActivity returns the activity in the history of latest, and its time by the clock of the store. That time is zero without a
+// mark, since a live writer can have yet to store its first one.
+func (s *Shipper) readWriterActivity(ctx context.Context, latest baseName, reader *Reader) (activity writerActivity, activeAt time.Time, _ error) {
+	isRelevant := func(m mark) bool { return m.instance == s.source.Instance && m.history.compare(latest.history) >= 0 }
+	activity.mark = reader.findMark(s.source.Instance, isRelevant)
+	// A chain has no marks until its base is complete, so the segments and parts after the latest ones count too.
+	c, h := s.client, latest.history
+	for _, listing := range [][2]string{
+		{c.prefix + h.String() + "/" + logDirectory, c.formatLogPosition(h, max(latest.end, activity.mark.index)+1)},
+		{c.formatPagesPrefix(h), fmt.Sprintf("%s%016x", c.formatPagesPrefix(h), latest.start)},
+	} {
+		for object, err := range c.listObjects(ctx, listing[0], listing[1]) {
+			if err != nil {
+				return activity, activeAt, err
+			}
+			activity.objectCount, activeAt = activity.objectCount+1, pickLaterTime(activeAt, object.ModifiedAt)
+		}
+	}
 	for _, node := range reader.marks {
 		if node.writtenAt == 0 {
-			current.unreadableAt = max(current.unreadableAt, node.modifiedAt.UnixNano())
-			latestAt = pickLaterTime(latestAt, node.modifiedAt)
+			activity.unreadableAt, activeAt = max(activity.unreadableAt, node.modifiedAt.UnixNano()), pickLaterTime(activeAt, node.modifiedAt)
 		}
 		for _, m := range node.marks {
 			if isRelevant(m) {
-				latestAt = pickLaterTime(latestAt, node.modifiedAt.Add(-time.Duration(max(0, node.writtenAt-m.time))))
+				activeAt = pickLaterTime(activeAt, node.modifiedAt.Add(-time.Duration(max(0, node.writtenAt-m.time))))
 			}
 		}
+	}
+	if activity.mark.time == 0 {
+		return activity, time.Time{}, nil
+	}
+	return activity, activeAt, nil
+}
+
+// checkWriterHasStopped measures the time without activity in the history of latest on this node's monotonic clock, and on the clock of
+// the store.
+func (s *Shipper) checkWriterHasStopped(ctx context.Context, latest baseName, reader *Reader, storeTime time.Time) error {
+	current, activeAt, err := s.readWriterActivity(ctx, latest, reader)
+	if err != nil {
+		return err
 	}
 	now, observed := s.archiver.getTime(), &s.otherWriter
 	if observed.startedAt == 0 {
@@ -132,7 +160,7 @@ func (s *Shipper) checkWriterHasStopped(h history, reader *Reader, storeTime tim
 	// The extension keeps a drill that is left running from replacing production during a short outage.
 	liveDuration, timeout := observed.changedAt-observed.startedAt, getWriterTimeout(s.archiver.options.Limits.Interval)
 	switch {
-	case liveDuration == 0 && (latestAt.IsZero() || storeTime.Sub(latestAt) >= timeout+storeTimeResolution):
+	case liveDuration == 0 && !activeAt.IsZero() && storeTime.Sub(activeAt) >= timeout+storeTimeResolution:
 	case now-observed.changedAt >= timeout+min(liveDuration, maxWriterTimeout):
 	case liveDuration == 0:
 		return errAwaitingTimeout

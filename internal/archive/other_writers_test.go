@@ -48,9 +48,44 @@ func TestOtherDeploymentBeginsNoHistoryBesideLiveWriter(t *testing.T) {
 	production.startNodes()
 	production.insertArchivedRow()
 
+	requireDrillIsRefused(t, production, liveWriterStore{production.store, production})
+	production.requireRowCount(1, time.Time{})
+}
+
+// committingStore lists the marks only once writer has stored another segment.
+type committingStore struct {
+	archive.Store
+	writer *testService
+}
+
+func (s committingStore) List(ctx context.Context, prefix, startAfter string, limit int) ([]archive.Object, error) {
+	if strings.HasSuffix(prefix, "/nodes/") {
+		for count := len(s.writer.listFiles("log")); count == len(s.writer.listFiles("log")) && ctx.Err() == nil; {
+			for _, kernel := range s.writer.nodes[0].ListKernels() {
+				_ = kernel.Update(ctx, func(ctx context.Context, tx *callkernel.Tx) error { // The loop repeats it.
+					_, err := tx.ExecContext(ctx, `UPDATE rows SET body = randomblob(10)`)
+					return err
+				})
+			}
+		}
+	}
+	return s.Store.List(ctx, prefix, startAfter, limit)
+}
+
+func TestOtherDeploymentBeginsNoHistoryBesideWriterWithoutMarks(t *testing.T) {
+	production := newTestService(t, 1)
+	production.config.Store = unwritableStore{production.store, "/nodes/"}
+	production.startNodes()
+	production.insertRow(10)
+	production.waitUntil("the base is complete", func() bool { return production.getStats().HasBase })
+	requireDrillIsRefused(t, production, committingStore{production.store, production})
+}
+
+// requireDrillIsRefused starts a node with the configuration of production, an empty disk and store.
+func requireDrillIsRefused(t *testing.T, production *testService, store archive.Store) {
 	drill := *production
 	drill.nodes, drill.configs = make([]*callkernel.Node, 1), slices.Clone(production.configs)
-	drill.config.Store = liveWriterStore{production.store, production}
+	drill.config.Store = store
 	directory, err := callkernel.NewDirectoryWithServices([]callkernel.Service{{Name: "payments", Instances: 1, Replicas: 1}},
 		callkernel.Instance{Name: drill.configs[0].Name, Service: "payments", Address: kerneltest.ReserveAddress(t)})
 	require.NoError(t, err)
@@ -59,7 +94,6 @@ func TestOtherDeploymentBeginsNoHistoryBesideLiveWriter(t *testing.T) {
 	drill.startNodes()
 	drill.waitUntil("the drill is refused or archived", func() bool { stats := drill.getStats(); return stats.HasBase || stats.Problem != "" })
 	assert.Contains(t, drill.getStats().Problem, "another deployment")
-	production.requireRowCount(1, time.Time{})
 }
 
 func TestReplacedNodeDoesNotDisplaceItsSuccessor(t *testing.T) {

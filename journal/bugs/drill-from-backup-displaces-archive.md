@@ -12,4 +12,5 @@ decision](../archive-proofs.md).
 
 **Cost.** A new history begins about 5 s after the last mark of its predecessor at the earliest. The log keeps the commits meanwhile.
 
-**Test.** `TestOtherDeploymentBeginsNoHistoryBesideLiveWriter`, and the case `archive/drill-from-backup-displaces-archive`.
+**Test.** `TestOtherDeploymentBeginsNoHistoryBesideLiveWriter`,
+`TestOtherDeploymentBeginsNoHistoryBesideWriterWithoutMarks`, and the case `archive/drill-from-backup-displaces-archive`.

@@ -10,5 +10,6 @@
 
 **Cost.** One round of heartbeats per instance and interval, also while it is idle. A shutdown of all nodes leaves up to one interval after the last mark
 unproven.
+Idle nodes with an archive no longer become quiescent: three with 48 instances use 6.3 to 6.6% of a core together, and used 2.0 to 2.2%.
 
 **Test.** `TestPartitionedLeaderMarksNoLaterTime`, the scenario `archive`, and the case `archive/partitioned-leader-marks-instance-complete`.
