@@ -157,6 +157,15 @@ func GetStreamContent(frame []byte) []byte {
 	return nil
 }
 
+// RefusesDirectStream reports whether frame closes the direct stream with a reason. It serves the checks of a simulated network.
+func RefusesDirectStream(frame []byte) bool {
+	if !IsMultiplexed(frame) || frameKind(frame[0]) != kindClose {
+		return false
+	}
+	decoded, err := decodeControlFrame(frame)
+	return err == nil && decoded.streamID == directStreamID && decoded.reason != ""
+}
+
 func decodeDataFrame(data []byte) (streamID uint64, content []byte, err error) {
 	streamID, length := binary.Uvarint(data[1:])
 	if length <= 0 {

@@ -35,6 +35,8 @@ type Layer struct {
 	hasFaults, hasUnansweredReplays atomic.Bool
 	// linkDelay is a time.Duration.
 	linkDelay atomic.Int64
+	// refusedStreamCount is the result of CountRefusedStreams.
+	refusedStreamCount atomic.Uint64
 
 	mutex      sync.Mutex
 	random     *rand.Rand
@@ -52,6 +54,10 @@ type link struct {
 	peer      string
 	direction Direction
 }
+
+// CountRefusedStreams returns how often the node has refused a direct stream, as it does while no engine listens. It does so before its handler
+// returns, and the messages that OnReceive has seen of that frame reach no engine.
+func (l *Layer) CountRefusedStreams() uint64 { return l.refusedStreamCount.Load() }
 
 // New returns a Layer without faults.
 func New(options Options) *Layer {

@@ -80,6 +80,9 @@ type connection struct {
 }
 
 func (c *connection) Send(frame []byte) {
+	if mux.RefusesDirectStream(frame) {
+		c.network.layer.refusedStreamCount.Add(1)
+	}
 	c.observeFrame(Outbound, frame)
 	c.transferFrame(Outbound, frame)
 }
