@@ -37,7 +37,7 @@ func (m *Machine) inheritRun(r *run) {
 	r.State, r.Abandoned, r.FinishedAt, r.Execution = base.StateFailed, true, m.now.Wall, record.Execution{}
 	r.Wait, r.Error = nil, &base.Error{Code: base.CodeInDoubt, Message: abandonedRunMessage}
 	children := m.storage.ListEntries(record.ChildIndex, record.Entry{Key: int64(r.ID)}, int64(r.ID), math.MaxInt)
-	r.HadChildren, r.AwaitsOutcome = len(children) > 0, r.Attempt > 0
+	r.HadChildren, r.AwaitsOutcome = len(children) > 0 || r.HasCallbacks, r.Attempt > 0
 	for _, entry := range children {
 		if child := m.loadCall(entry.Call); child != nil && !child.State.IsFinal() && !child.Options.Detached {
 			m.requestCancel(child, base.CodeCancelled, 1, record.NoCancelToken)

@@ -56,9 +56,11 @@ func checkRisk(stored *record.CallRecord, state base.State) error {
 		reason = "its callee has received it, and may have finished it or still do so. A result from there ends the doubt"
 	case stored.Risk == record.RiskOfUnlistedRun && state != base.StateDone:
 		reason = `lost commits may have sent it to an instance that the recovery did not reach. Repeat "callkernel recover" once that answers`
+	case stored.Method.IsTimer() && stored.IsCancelRequested() && state == base.StateDone:
+		reason = "the timer has been cancelled, and its hook would run. Resolve it as cancelled"
 	case state != base.StatePending: // Nothing is executed again.
 	case stored.Risk == record.RiskOfChildren:
-		reason = "its abandoned run has made child calls, which a new run would make again. " +
+		reason = "its abandoned run has made child calls or a callback token, which a new run would make again. " +
 			"Resolve it as failed or cancelled, which compensates them, or complete its work and resolve it as done"
 	case stored.Risk == record.RiskOfDuplicate:
 		reason = "lost commits may have made it under another id. Look for it in the recovery report"
