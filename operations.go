@@ -54,8 +54,8 @@ func (k *Kernel) WaitActive(ctx context.Context) error {
 //
 // The removal also deletes the instance's idempotency keys, so that a repeated [Method.Submit] would make a second call. For the only
 // listed instance of a service, or a former owner of shards, Drain therefore returns [ErrDraining] without starting while a key is stored,
-// and checks again at its end. At the end of any drain, the keys of ended callbacks and of signals count too. Wait for the keys to expire, or use [Kernel.DrainAndAbandonKeys]. A key that only
-// [Config].FailureRetention keeps does not count, unless its call has been re-driven.
+// and checks again at its end. At the end of any drain, the keys of ended callbacks and of signals count too. Wait for the keys to expire, or use
+// [Kernel.DrainAndAbandonKeys]. A key that only [Config].FailureRetention keeps does not count, unless its call has been re-driven.
 //
 // The instance keeps draining, across restarts too, until [Kernel.CancelDrain]. A restart or a deploy needs no drain.
 func (k *Kernel) Drain(ctx context.Context) error {

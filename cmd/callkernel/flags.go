@@ -108,8 +108,8 @@ func (c *cli) checkInstanceFlag(name, service string, isListed bool) error {
 	case !isListed:
 		return newExitError(exitUsage, "--instance %q is not in %s", name, c.directoryFile)
 	case !c.isSelected(name, service):
-		return newExitError(exitUsage, "--instance %q belongs to service %q, which --service excludes; a command uses only the instances that match both flags",
-			name, service)
+		return newExitError(exitUsage,
+			"--instance %q belongs to service %q, which --service excludes; a command uses only the instances that match both flags", name, service)
 	}
 	return nil
 }

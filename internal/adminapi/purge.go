@@ -23,8 +23,8 @@ type PurgeRequest base.PurgeRequest
 
 // LogValue omits the values of the labels, which can be the data to erase.
 func (r PurgeRequest) LogValue() slog.Value {
-	return slog.GroupValue(slog.Any("label_names", slices.Sorted(maps.Keys(r.Labels))), slog.Int("call_count", len(r.CallIDs)+len(r.SubmittedCallIDs)+len(r.Calls)),
-		slog.Bool("dry_run", r.DryRun))
+	return slog.GroupValue(slog.Any("label_names", slices.Sorted(maps.Keys(r.Labels))),
+		slog.Int("call_count", len(r.CallIDs)+len(r.SubmittedCallIDs)+len(r.Calls)), slog.Bool("dry_run", r.DryRun))
 }
 
 // PurgeResult has the Cursor of the next request, or 0 at the end.

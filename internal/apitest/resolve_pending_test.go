@@ -28,7 +28,7 @@ func TestResolvedTimerAndDelayedCallKeepTheirTime(t *testing.T) {
 	startNode(caller, recordReminders)
 	timerID, delayedID := setReminder(caller, time.Hour, 7), kerneltest.Call(caller, charge, 8, callkernel.WithDelay(time.Hour))
 	restoreAndRecover(t, caller, caller, backUpDatabase(t, caller))
-	require.NoError(t, caller.Kernel.ResolveCall(ctx, callkernel.CallID(timerID), pendingResolution))
+	require.NoError(t, caller.Kernel.ResolveCall(ctx, timerID, pendingResolution))
 	require.NoError(t, caller.Kernel.ResolveCall(ctx, delayedID, pendingResolution))
 	completeCall(t, caller, charge, 9)
 	require.Empty(t, listEffects(t, caller, "reminder"))
@@ -55,7 +55,7 @@ func TestHookOfResolvedTimerThatWasDueRepeatsNoCall(t *testing.T) {
 	clock.restartAfter(2 * time.Hour)
 	requireDone(t, caller, charge, receiveValue(t, chargeIDs), 7)
 	restoreAndRecover(t, caller, caller, restore)
-	require.NoError(t, caller.Kernel.ResolveCall(ctx, callkernel.CallID(timerID), pendingResolution))
+	require.NoError(t, caller.Kernel.ResolveCall(ctx, timerID, pendingResolution))
 	caller.WaitForState(receiveValue(t, chargeIDs), callkernel.StateInDoubt)
 }
 

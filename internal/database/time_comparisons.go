@@ -32,12 +32,12 @@ func chooseTimeTexts(query string, args []any) map[int]timeText {
 	texts := map[int]timeText{}
 	for _, index := range tokens.findTimeParameters(args) {
 		operand := tokens.extendOperand(tokenSpan{index, index})
-		comparison, isFound := tokens.findTimeComparison(operand)
-		if !isFound && tokens.isComparedInBothDirections(operand) {
+		switch comparison, isFound := tokens.findTimeComparison(operand); {
+		case !isFound && tokens.isComparedInBothDirections(operand):
 			texts[tokens[index].offset] = matchingText
-		} else if isFound && comparison.text == storedText {
+		case isFound && comparison.text == storedText:
 			equalityColumns.add(comparison.column)
-		} else if isFound {
+		case isFound:
 			comparisons[tokens[index].offset] = comparison
 		}
 	}

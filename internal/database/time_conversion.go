@@ -17,7 +17,7 @@ const (
 	// containsSuffixedTime, isSuffixedTime and convertSuffixedTime take a quoted column name. The first is also true for a time in JSON or JSONB.
 	containsSuffixedTime = `CASE typeof(%[1]s) WHEN 'text' THEN instr(%[1]s, '+00:00') AND %[1]s GLOB '*` + dateTimeGlob + `*+00:00*'
 		WHEN 'blob' THEN instr(%[1]s, CAST('+00:00' AS BLOB)) AND json_valid(%[1]s, 8) END`
-	isSuffixedTime       = `typeof(%[1]s) = 'text' AND (%[1]s GLOB '` + dateTimeGlob + `+00:00' OR %[1]s GLOB '` + dateTimeGlob +
+	isSuffixedTime = `typeof(%[1]s) = 'text' AND (%[1]s GLOB '` + dateTimeGlob + `+00:00' OR %[1]s GLOB '` + dateTimeGlob +
 		`.*[1-9]+00:00' AND length(%[1]s) <= 35 AND substr(%[1]s, 21, length(%[1]s) - 26) NOT GLOB '*[^0-9]*')`
 	// convertSuffixedTime pads a fraction to three digits, as formatPlainTime does.
 	convertSuffixedTime = `iif(length(%[1]s) IN (27, 28), substr(replace(%[1]s, '+00:00', '00'), 1, 23), replace(%[1]s, '+00:00', ''))`

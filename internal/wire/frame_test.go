@@ -107,6 +107,7 @@ func newSampleFrame() Frame {
 					{ChannelTag: 5, Sequence: 9, CallID: id, Method: base.MethodName{Service: "a", Name: "b"}, State: base.StateDone, RunID: 40},
 				},
 			},
+			&LateCancel{CallID: id, Number: 1, IsResumable: true},
 		},
 	}
 }

@@ -9,8 +9,8 @@ import (
 
 const kindLateCancel messageKind = 112
 
-// LateCancel, from Version7 on, is a Cancel of a call that is in doubt since its caller lost commits. The run, if there is one, is on a
-// retired channel, and a LateResult reports its end.
+// LateCancel is a Cancel of a call that is in doubt since its caller lost commits. The run, if there is one, is on a retired channel,
+// and a LateResult reports its end. It needs Version7.
 type LateCancel struct {
 	CallID base.CallID
 	// Number, IsDeadline and IsResumable are those of Cancel.

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 	"github.com/gulmarfreight/callkernel/internal/engine"
@@ -17,6 +18,9 @@ func (f *Forwarder) CompleteCallback(ctx context.Context, callback *protocol.Cal
 	}
 	name, isValid := base.ParseCallbackToken(callback.Token)
 	if instance, isListed := f.options.GetDirectory().GetInstance(name); !isValid || !isListed || instance.Service != f.options.Service {
+		if isValid && slices.Contains(f.host.ListUnlistedInstances(), name) {
+			return false, newUnlistedError(name)
+		}
 		return false, base.ErrUnknownCallback
 	}
 	answer, err := f.sendRequest(ctx, &request{kind: kindCallback, instance: name, call: protocol.CallRequest{

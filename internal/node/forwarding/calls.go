@@ -193,10 +193,18 @@ func (f *Forwarder) searchOwner(ctx context.Context, id base.CallID) (owner stri
 	owner, err = search.owner, search.err
 	f.mutex.Unlock()
 	if owner == "" {
+		if unlisted := f.host.ListUnlistedInstances(); err == nil && len(unlisted) > 0 {
+			return "", newUnlistedError(unlisted[0])
+		}
 		return "", cmp.Or(err, error(base.Errorf(base.CodeUnknownCall, "no instance of service %s has made call %q", f.options.Service, id)))
 	}
 	f.RememberOwner(id.Epoch, owner)
 	return owner, nil
+}
+
+// newUnlistedError does not deny a call or a token, which instance may have.
+func newUnlistedError(instance string) error {
+	return base.Errorf(base.CodeCommitUnknown, "the directory of this node lacks instance %s; repeat the request once it lists that", instance)
 }
 
 // ownerSearch collects the answers of searchOwner. Forwarder.mutex guards it.

@@ -45,6 +45,8 @@ type Host interface {
 	ParksWaits(node string) bool
 	// CanLeaveFullDisk reports whether the node's disk is full, and instance could continue on a majority of other nodes.
 	CanLeaveFullDisk(instance string) bool
+	// ListUnlistedInstances returns the instances that the other nodes know, and that this node's directory and lock lack.
+	ListUnlistedInstances() []string
 	DrawRandom() uint64
 	// Err returns why the node has stopped, or nil.
 	Err() error

@@ -13,6 +13,22 @@ func mayBeQueued(conn base.Conn, frame []byte) bool {
 	return conn != nil && canBeOvertaken(frame) && conn.BufferedBytes() > 0
 }
 
+// chooseNextFrame returns the frame of pending, or its probe if isOverdue. conn is nil if that must not be sent now.
+func (t *requestTable) chooseNextFrame(pending *pendingRequest, isOverdue bool) (conn base.Conn, frame []byte) {
+	conn = t.findOrDial(pending.target)
+	if !isOverdue {
+		if t.mustWaitForRoom(conn, pending) {
+			return nil, nil
+		}
+		return conn, pending.frame
+	}
+	if t.noteMissingAnswer(pending.target); pending.awaitedConn != nil || mayBeQueued(conn, pending.frame) {
+		return nil, nil
+	}
+	pending.isProbed = true
+	return conn, encodeBareRequest(kindProbe, pending.id, pending.instance)
+}
+
 // mustWaitForRoom queues pending behind the requests that wait for conn, unless it can be sent now. conn may be nil.
 func (t *requestTable) mustWaitForRoom(conn base.Conn, pending *pendingRequest) bool {
 	if conn == nil || len(pending.frame) < minPacedBytes || len(t.waitingResponses[conn]) == 0 && conn.BufferedBytes() <= maxQueuedBytes {

@@ -111,20 +111,10 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 			answer = newFailure(errRerouted)
 		}
 		var conn base.Conn
-		frame, wasResent := pending.frame, pending.wasResent
-		delay := resendTime - now
+		var frame []byte
+		delay, wasResent := resendTime-now, pending.wasResent
 		if answer == nil && delay <= 0 {
-			conn = t.findOrDial(target)
-			if resendTime != 0 {
-				t.noteMissingAnswer(target)
-				if pending.awaitedConn != nil || mayBeQueued(conn, frame) {
-					conn = nil
-				} else {
-					frame, pending.isProbed = encodeBareRequest(kindProbe, pending.id, message.instance), true
-				}
-			} else if t.mustWaitForRoom(conn, pending) {
-				conn = nil
-			}
+			conn, frame = t.chooseNextFrame(pending, resendTime != 0)
 			delay, resendTime, timeout = timeout, now+timeout, min(2*timeout, maxResendTimeout)
 		}
 		if answer == nil && pending.awaitedConn != nil && t.sendIfRoom(pending) {
