@@ -179,3 +179,30 @@ func TestRedriveRepeatsEachAbortedChildWhoseErrorWasCollected(t *testing.T) {
 		b.requireStatus(callkernel.StateDone, "")
 	})
 }
+
+func TestAbortedChildCanBeRepeatedWithAnotherMethod(t *testing.T) {
+	runSimulatedBooking(t, func(b *simulatedBooking) {
+		b.startCall(holdAndTransfer, handleWithoutCommit(payByTransfer, b.newOutsideStep("transfer")), b.registerAbortHook(payByTransfer, 0, nil))
+		b.deployBooking(handleWithoutCommit(book, newChildStep(holdTruck, "hold", 1), newChildStep(charge, "transfer", 1)))
+		b.redriveCall()
+		b.requireStatus(callkernel.StateDone, "")
+	})
+}
+
+func TestUnsentRedriveOfChildHasEffectsOfFailedCall(t *testing.T) {
+	runSimulatedBooking(t, func(b *simulatedBooking) {
+		redriveCount := 0
+		b.startCall(handleWithoutCommit(book, newChildStep(holdTruck, "hold", 1), func(ctx context.Context, run *callkernel.Run) error {
+			if redriveCount != 1 {
+				return newChildStep(charge, "card", 1)(ctx, run)
+			}
+			_, err := charge.CallChild(ctx, run, "card", 1, callkernel.WithDelay(time.Hour))
+			return errors.Join(err, callkernel.Permanent(errDeclined))
+		}))
+		for _, expectedState := range []callkernel.State{callkernel.StateFailed, callkernel.StateDone} {
+			redriveCount++
+			b.redriveCall()
+			b.requireStatus(expectedState, "")
+		}
+	})
+}

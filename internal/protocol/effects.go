@@ -74,6 +74,18 @@ func (m *Machine) updateHandlerWork(r *run, steps []record.Step) []record.Step {
 	return append(steps, work)
 }
 
+// inheritEffectState gives the child c, which has just failed or been cancelled, the effects of the call that it re-drives, unless its
+// own handler has started. An unbound call has no status, and a callee that gets only the cancel does not know of that call.
+func (m *Machine) inheritEffectState(c *call) {
+	if c.Attempt > 0 || c.Options.Origin.IsZero() {
+		return
+	}
+	isUnsent := c.Channel == 0 && !c.Inherited && !IsResubmittedCall(&c.CallRecord) && (c.Error == nil || c.Error.Code != base.CodeResolved)
+	earlier, err := m.ReadCall(&Draft{}, c.Options.Redrives)
+	c.HasNoEffect = err == nil && earlier.HasNoEffect && (isUnsent || c.HasNoEffect)
+	c.RecordsStarts = c.HasNoEffect && earlier.RecordsStarts
+}
+
 func (m *Machine) childMayHaveEffect(id base.CallID) bool {
 	child, err := m.ReadCall(&Draft{}, id)
 	return err != nil || child.MayHaveEffect()

@@ -67,7 +67,11 @@ func TestRedriveOfEarlierReleaseKeepsErrorBeforeUnrecordedWork(t *testing.T) {
 			id := base.CallID{Epoch: 1, Counter: 1}
 			runErr := &base.Error{Code: test.code, Message: "call " + id.String() + " was terminated"}
 			failed := record.FailedRun{CallID: id, Error: runErr, RecordsStarts: recordsStarts}
-			plan, err := newStoredSteps(test.steps...).PlanReuse(settledCalls{}, failed, &record.RunRedrive{Origin: id})
+			steps := slices.Clone(test.steps)
+			if recordsStarts {
+				steps[len(steps)-1].CommitOrder = 1
+			}
+			plan, err := newStoredSteps(steps...).PlanReuse(settledCalls{}, failed, &record.RunRedrive{Origin: id})
 			require.NoError(t, err)
 			require.Equal(t, !recordsStarts, plan.isReplayed(plan.stepsByKey[card.StepKey]), name)
 			for _, step := range test.steps[1:] {
@@ -133,5 +137,15 @@ func TestExpiredChildOfEarlierReleaseHasNoEffectIfItsHandlerIsShort(t *testing.T
 			_, err := newStoredSteps(steps...).PlanReuse(calls, record.FailedRun{IsAborted: true}, &record.RunRedrive{})
 			require.Equal(t, hasNoEffect && state == wire.EffectTransactional, err == nil, err)
 		}
+	}
+}
+
+func TestErrorOfEarlierReleaseKeepsDecisionsInRunThatOutlastsUpgrade(t *testing.T) {
+	card := newErrorStep("card", 1)
+	steps := []record.Step{card, newErrorStep("transfer", 2)}
+	for range 2 { // The first re-drive ends before it reaches the transfer.
+		plan := newTestPlan(record.FailedRun{RecordsStarts: true}, steps, nil)
+		require.True(t, plan.isReplayed(plan.stepsByKey[card.StepKey]))
+		steps = plan.listInheritedSteps()
 	}
 }

@@ -56,6 +56,8 @@ func (r *Recorder) RecordStep(steps Steps, run *record.RunRecord, step record.St
 		step.FailedChild, step.FirstSequence, step.IsOnReplayedPath = stored.FailedChild, stored.FirstSequence, stored.IsOnReplayedPath
 		if len(stored.Value) == 0 { // Otherwise the first error can be of an earlier format.
 			step.FirstSequence = cmp.Or(stored.FirstSequence, step.Sequence)
+		} else if stored.CommitOrder == 0 { // That marks an error whose Do may lack a StartedStep.
+			step.CommitOrder = 0
 		}
 	}
 	if step.Kind == record.ChildStep && run.Redrive != nil { // A deferred child is repeated at its position, before the steps that followed it.
