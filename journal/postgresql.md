@@ -36,6 +36,7 @@ A cancel is a row of the outbox too. As an update of the call's row, it would ma
 Results go through a table of the kernel, because a finished call can expire during an outage of PostgreSQL. `database/sql` has no `LISTEN`, so the relay polls.
 
 The counters also reveal lost commits on either side. The calls concerned are then in doubt, and are not sent again.
+[Later work](postgresql-confirmed-writes.md) covers takeovers and restores.
 
 ## Assumptions about PostgreSQL
 
@@ -63,6 +64,7 @@ A request and a response of 4 MB take 0.5 s.
 calls, without a violation. The tests detect eight removed checks.
 
 One test hung once in 20 runs under load. Its own connection had read the response that it dropped, in a race with the driver's background reader.
+The fixture now drops it in the driver's own read, and four runs of the package without the simulator, under the race detector and load, had no hang.
 
 The package has 1,360 lines, and the kernel gained 160. Other calls run one more comparison, and only while their backlog is full.
 
