@@ -98,7 +98,9 @@ func (f *archiveFlags) openArchive(ctx context.Context, c *cli) (_ *archive.Read
 		}
 	}
 	if instances == nil {
-		instances, err = reader.ListInstances()
+		if instances, err = reader.ListInstances(); err == nil && snapshot != nil {
+			instances, err = reader.AddArchivedInstances(ctx, instances, snapshot.ListServiceNames(options.Service))
+		}
 	}
 	if err != nil && snapshot != nil && len(snapshot.ListServiceNames(options.Service)) > 0 {
 		return reader, snapshot.ListServiceNames(options.Service), nil

@@ -18,6 +18,13 @@ func (r *Reader) ListRemovedInstances(ctx context.Context, listed []string) ([]s
 	}), err
 }
 
+// AddArchivedInstances returns listed, followed by those of directoryNames that it lacks and that have objects. The node of the latest
+// mark may have had an outdated directory.
+func (r *Reader) AddArchivedInstances(ctx context.Context, listed, directoryNames []string) ([]string, error) {
+	unlisted, err := r.ListRemovedInstances(ctx, listed)
+	return slices.Concat(listed, slices.DeleteFunc(unlisted, func(name string) bool { return !slices.Contains(directoryNames, name) })), err
+}
+
 // Beginning is the first state that the archive has of an instance.
 type Beginning struct {
 	// Time is zero if the instance has no base copy.

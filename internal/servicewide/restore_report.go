@@ -117,7 +117,9 @@ func (r instanceRecovery) getLastReport() base.RecoveryReport { return r.reports
 
 // wasReported reports whether the instance's calls with peer belong to an earlier loss, and have been in a report.
 func (r instanceRecovery) wasReported(peer string) bool {
-	return r.isEarlier && !slices.ContainsFunc(r.reports, func(report base.RecoveryReport) bool { return slices.Contains(report.NewlyListedPeers, peer) })
+	return r.isEarlier && !slices.ContainsFunc(r.reports, func(report base.RecoveryReport) bool {
+		return slices.Contains(report.NewlyListedPeers, peer)
+	})
 }
 
 // describeInstance completes instance, which is zero unless this command has downloaded it.
