@@ -45,6 +45,28 @@ The new step kinds are rows that 6209476b ignores, so they are written before th
 
 `upgrades/runs-of-6209476b-charge-once` runs six such bookings under each release, with a rollback in between.
 
+## Results
+
+`go test ./internal/testing/paths -run 'OnePath$/seed' -programs 2000 -v` ran 124,267 trials: 72,201 were done, 35,758 refused, 16,181 failed again at a kept error, and 127 were suspended.
+None took two branches or repeated an effect. 500 programs with a retention of 3 minutes passed too. Both runs preceded the fixes of the model tester's later finds.
+
+## Cost
+
+6209476b and the first commit of this rule ran alternately, three times each, on four cores of a busy machine with the databases in memory. Each cell has the median and the range.
+
+| `BenchmarkOperations/four_steps`, empty functions, three replicas | 6209476b | With the rule |
+|---|---|---|
+| Commits per call; per `Do` | 7; 1 | 11; 2 |
+| p50 with one client | 3.1 ms (2.0 to 3.2) | 5.0 ms (4.3 to 5.1), or 0.5 ms more per `Do` |
+| The same on the shared disk | 15.6 ms (9.2 to 15.7) | 24.3 ms (21.0 to 25.9), or 2.2 ms more per `Do` |
+| Calls per second with 256 clients | 9,970 (8,480 to 10,720) | 6,070 (5,660 to 6,240) |
+| CPU per call with 256 clients | 219 µs (214 to 243) | 327 µs (309 to 337), or 27 µs more per `Do` |
+
+That is 39% of the throughput of empty steps, and 26% on the shared disk. A prototype had lost 19% on two cores. I have not found the cause of the difference.
+
+A freight booking that pays by card has no `Do`, and one that pays by transfer has one. `testbed run freight --duration 10s` made 5,278 bookings under its faults, and saturated the cores.
+It took 14.6 ms of CPU per booking at 6209476b (14.0 to 17.1), and 13.2 ms with the rule (11.9 to 13.6). So the cost is below the noise of that run.
+
 ## Wrong guesses
 
 - A started step lasts until the end of its run, so it follows the end of each child. That made a refused child final for a `Do` that only waited for it. A refusal ends the parent at once, so it is exempt.
