@@ -20,7 +20,8 @@ import (
 // A time.Time argument needs a year from 0 to 9999 in UTC, and any fraction is stored with at least three digits. SQLite compares
 // times as text. So write date(?) to test CURRENT_DATE for equality, and datetime(?, 'subsec') for values with that modifier. A bound
 // of <, <=, >, >= or BETWEEN needs neither, unless the SQL text also tests that column for equality with a time. A midnight in such a
-// comparison of row values, or before BETWEEN, matches stored dates too, for which its statement first runs twice as a trial.
+// comparison of row values, or before BETWEEN, matches stored dates too, for which its statement first runs as a trial: twice, or 28 times if
+// it meets such a date. date(?) avoids that.
 type Tx engine.Tx
 
 // TxFunc is a transaction function. Returning an error discards everything that it did on tx.

@@ -3,7 +3,6 @@ package database
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
@@ -43,7 +42,7 @@ func (s statement) bindMatchingTexts(ctx context.Context, arguments *argumentLis
 	}
 	err := s.bindArguments(arguments)
 	for _, midnight := range midnights {
-		err = errors.Join(err, s.Bind(midnight.index, midnight.instant.Format(time.DateOnly)))
+		err = errors.Join(err, s.Bind(midnight.index, formatDate(midnight.instant)))
 	}
 	return err
 }
@@ -61,19 +60,12 @@ func (s statement) listMatchingMidnights(arguments *argumentList) (midnights []t
 	return midnights
 }
 
-// meetsDate reports whether the statement tells the dates of midnights from the next greater texts. Only a value that equals a date does.
+// meetsDate reports whether the statement compares one of midnights with its date.
 func (s statement) meetsDate(ctx context.Context, arguments *argumentList, midnights []timeParameter) (bool, error) {
 	if len(midnights) == 0 {
 		return false, nil
 	}
-	var figures [2][]uint64
-	for index, suffix := range []string{"", " "} {
-		var err error
-		if figures[index], err = s.runTimeTrial(ctx, arguments, midnights, func(instant time.Time) string {
-			return instant.Format(time.DateOnly) + suffix
-		}); err != nil {
-			return false, err
-		}
-	}
-	return !slices.Equal(figures[0], figures[1]), nil
+	return s.hasTimeMismatch(ctx, arguments, midnights, formatDate, formatPlainTime)
 }
+
+func formatDate(value time.Time) string { return value.Format(time.DateOnly) }

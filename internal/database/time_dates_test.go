@@ -1,6 +1,7 @@
 package database
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,5 +30,17 @@ func TestMidnightInRowValueOrBeforeBetweenMatchesItsStoredText(t *testing.T) {
 			}
 			assert.Equal(t, selectIDs("numbers", testMidnight.Unix()), selectIDs("texts", testMidnight), "%s with the layout %s", condition, layout)
 		}
+	}
+}
+
+func TestRandomValueOrSchemaChangeIsNoStoredDate(t *testing.T) {
+	db := openTestDB(t, Options{})
+	commitStatement(t, db, `CREATE TABLE texts (at DATETIME)`)
+	require.NoError(t, runStatement(db, "INSERT INTO texts VALUES (?)", testMidnight))
+	const condition = " FROM texts WHERE ? BETWEEN at AND at"
+	assert.True(t, strings.HasPrefix(scanValue[string](t, db, "SELECT count(*) || ' ' || random()"+condition, testMidnight), "1 "))
+	for _, table := range []string{"first", "second"} {
+		assert.Equal(t, "1", scanValue[string](t, db, "SELECT CAST(count(*) AS TEXT)"+condition, testMidnight))
+		commitStatement(t, db, "CREATE TABLE "+table+" (id)")
 	}
 }

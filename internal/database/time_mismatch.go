@@ -40,7 +40,7 @@ func (s statement) checkSuffixedTimes(ctx context.Context, arguments *argumentLi
 	}
 	// Each group has trials of its own, since the other parameters may have to match values with the suffix.
 	for _, group := range s.groupTimeParameters(candidates) {
-		switch isMismatch, err := s.hasTimeMismatch(ctx, arguments, group); {
+		switch isMismatch, err := s.hasTimeMismatch(ctx, arguments, group, formatPlainTime, formatSuffixedTime); {
 		case errors.Is(err, sqlite.ErrOpenWrite):
 			return base.Errorf(base.CodeStatementDenied, "a write with a time argument cannot be checked in a database that has the times of an "+
 				"earlier release, because %w: close those rows first, or call Kernel.ConvertTimes", err)
@@ -55,7 +55,10 @@ func (s statement) checkSuffixedTimes(ctx context.Context, arguments *argumentLi
 	return nil
 }
 
-func (s statement) hasTimeMismatch(ctx context.Context, arguments *argumentList, group []timeParameter) (bool, error) {
+// hasTimeMismatch reports whether the statement compares a parameter of group with its text of formatPlain, which that of formatActual misses.
+func (s statement) hasTimeMismatch(
+	ctx context.Context, arguments *argumentList, group []timeParameter, formatPlain, formatActual timeFormat,
+) (bool, error) {
 	var err error
 	runTrial := func(format timeFormat) (figures []uint64) {
 		if err == nil {
@@ -63,21 +66,21 @@ func (s statement) hasTimeMismatch(ctx context.Context, arguments *argumentList,
 		}
 		return figures
 	}
-	formatUnequalTime := func(instant time.Time) string { return formatPlainTime(instant) + " " }
+	formatUnequalTime := func(instant time.Time) string { return formatPlain(instant) + " " }
 	unequal := runTrial(formatUnequalTime)
-	plain := runTrial(formatPlainTime)
+	plain := runTrial(formatPlain)
 	if err != nil || slices.Equal(plain, unequal) {
 		return false, err
 	}
 	// A figure can also differ because the statement returns its argument, or reads a clock. And its SQL may remove the suffix itself.
-	control := runTrial(func(instant time.Time) string { return formatPlainTime(instant) + "  " })
-	actual := runTrial(formatSuffixedTime)
+	control := runTrial(func(instant time.Time) string { return formatPlain(instant) + "  " })
+	actual := runTrial(formatActual)
 	recurs := func(index int) bool {
 		hasFigure := func(figures []uint64, expected uint64) bool {
 			return index < len(figures) && figures[index] == expected
 		}
 		for range confirmationCount {
-			if !hasFigure(runTrial(formatUnequalTime), unequal[index]) || !hasFigure(runTrial(formatPlainTime), plain[index]) {
+			if !hasFigure(runTrial(formatUnequalTime), unequal[index]) || !hasFigure(runTrial(formatPlain), plain[index]) {
 				return false
 			}
 		}
