@@ -98,7 +98,7 @@ func codeOptions(c *binenc.Coder, call *protocol.CallRequest) {
 }
 
 // Cancel adds a cancel request to tx. If tx commits, the call either ends cancelled without an effect, or had passed its point of no return;
-// its [Result] says which. A call that the kernel has not sent about 2 seconds after the commit is never sent. The request also applies to
+// its [Result] says which. The kernel checks for the request within about 2 seconds before it sends the call. The request also applies to
 // the re-drives of a failed call. It returns [callkernel.ErrUnknownCall] for an id that tx does not see.
 func Cancel(ctx context.Context, store *Store, tx Tx, id ID) error {
 	key, err := normalizeID(id)

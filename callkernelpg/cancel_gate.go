@@ -24,6 +24,8 @@ type cancelGate struct {
 	latest atomic.Pointer[cancelCheck]
 	// hasHeldCall is set until the kernel has been told of a later check.
 	hasHeldCall atomic.Bool
+	// wasSlow says that the previous check was slow. Only checkCancels uses it.
+	wasSlow bool
 }
 
 // cancelCheck has the ids of the cancels in the outbox. The kernel has committed all earlier ones.
@@ -45,6 +47,16 @@ func (a *Attachment) admitCall(call *record.CallRecord) bool {
 	}
 	a.gate.hasHeldCall.Store(true)
 	return false
+}
+
+// acceptCheck refuses a single check that has almost expired at now, as after a pause of the process. If the next one is as slow, as in
+// the queue of a connection pooler, that counts from its answer. Otherwise no call would ever be sent.
+func (g *cancelGate) acceptCheck(check *cancelCheck, now time.Duration) bool {
+	wasSlow := g.wasSlow
+	if g.wasSlow = check.expiresAt < now+maxCancelAge/2; g.wasSlow && wasSlow {
+		check.expiresAt = now + maxCancelAge
+	}
+	return !g.wasSlow || wasSlow
 }
 
 // checkCancels renews the gate, and waits for the next time.
@@ -71,6 +83,9 @@ func (a *Attachment) checkCancels(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if check != nil && !a.gate.acceptCheck(check, s.scheduler.Now().Monotonic) {
+		return nil
 	}
 	if a.gate.latest.Store(check); check != nil && a.gate.hasHeldCall.Swap(false) {
 		if err := a.runtime.Apply(ctx, (*protocol.Machine).RetryHeldCalls); err != nil {

@@ -3,6 +3,7 @@ package callkernelpg
 import (
 	"context"
 	"database/sql"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -141,4 +142,38 @@ func TestAttemptTimeoutsDuringOutageFailNoCall(t *testing.T) {
 	timeout = kerneltest.Timeout
 	f.payments.Start()
 	f.booking.WaitForState(id, callkernel.StateDone)
+}
+
+func TestHeldCallsLeaveCreditToCallsOfKernel(t *testing.T) {
+	f := newServerFixture(t, "pgx")
+	const heldCount = 3000
+	f.booking.Start()
+	f.commitBacklog("held-", heldCount)
+	f.waitUntilRelayed()
+	f.booking.Stop()
+	holder := f.beginTx() // No check for cancels succeeds.
+	_, err := holder.ExecContext(f.ctx, `LOCK callkernel_outbox`)
+	require.NoError(t, err)
+	f.cluster.Start()
+	kerneltest.WaitUntil(t, "each held call has had credit", func() bool {
+		return !slices.ContainsFunc(f.booking.GetStats().Methods, func(method callkernel.MethodStats) bool { return method.BacklogCalls > 0 })
+	})
+	_, err = kerneltest.CallAndWait(f.booking, charge, "made in the kernel")
+	require.NoError(t, err)
+	assert.Equal(t, 1, f.payments.QueryInt(`SELECT count(*) FROM effects`))
+	require.NoError(t, holder.Rollback())
+	kerneltest.WaitUntil(t, "the held calls have their effects", func() bool {
+		return f.payments.QueryInt(`SELECT count(*) FROM effects`) == heldCount+1
+	})
+}
+
+func TestOnlyRepeatedSlowCheckOpensGate(t *testing.T) {
+	var gate cancelGate
+	const now = time.Hour
+	assert.False(t, gate.acceptCheck(&cancelCheck{expiresAt: now - 1}, now), "the process may have been paused")
+	slow := &cancelCheck{expiresAt: now - 1}
+	assert.True(t, gate.acceptCheck(slow, now))
+	assert.Greater(t, slow.expiresAt, now)
+	assert.True(t, gate.acceptCheck(&cancelCheck{expiresAt: now + maxCancelAge}, now))
+	assert.False(t, gate.acceptCheck(&cancelCheck{expiresAt: now - 1}, now))
 }

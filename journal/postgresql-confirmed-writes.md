@@ -26,6 +26,7 @@ Release 6209476b refuses any schema version but 1, so no table or index could be
 
 - The first gate compared a time of the `Store` with the node's monotonic clock. Their origins differ, so a `Store` that was opened over 2 s after its node sent nothing. Every
   reproduction passed, since its program opens the `Store` first. Three hanging tests in a slow run under the race detector showed it. `TestGateNeedsNoCommonClockOfStoreAndNode` covers it.
+- That gate also [kept the credit of held calls](bugs/held-calls-block-kernel-calls.md), and [never opened behind a slow pooler](bugs/pgbouncer-queue-stops-all-calls.md).
 - The first `lock_timeout` replaced a shorter one of the server, such as the simulator's 1 ms.
 - The first restoration of a role relied on the order of the columns in a `SELECT`, which PostgreSQL leaves undefined.
 

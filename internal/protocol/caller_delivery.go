@@ -80,7 +80,7 @@ func (m *Machine) deliverCall(c *call) {
 	case needsCancel && (d.sentOn != s || !d.sentCancel || isUnanswered):
 		m.sendCancel(c, s)
 	case d.sentOn != s:
-		if m.ensureCredit(c, s) && m.passesSendGate(c) {
+		if m.passesSendGate(c) && m.ensureCredit(c, s) {
 			m.sendCall(c, s)
 		}
 	case isUnanswered:
