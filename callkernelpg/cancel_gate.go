@@ -62,6 +62,10 @@ func (g *cancelGate) acceptCheck(check *cancelCheck, now time.Duration) bool {
 // checkCancels renews the gate, and waits for the next time.
 func (a *Attachment) checkCancels(ctx context.Context) error {
 	s, interval := a.store, max(cancelCheckInterval, a.store.options.PollInterval)
+	if a.synchronizedIncarnation.Load() == 0 { // The outbox may still lack the cancels of repeatLostCancels.
+		s.scheduler.sleep(ctx, s.options.PollInterval)
+		return nil
+	}
 	check, err := runLimited(ctx, s, func(ctx context.Context) (*cancelCheck, error) {
 		conn, err := s.db.Conn(ctx) // The wait for a busy pool does not outdate the check.
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gulmarfreight/callkernel"
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/engine"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/testing/kerneltest"
 )
@@ -176,4 +177,27 @@ func TestOnlyRepeatedSlowCheckOpensGate(t *testing.T) {
 	assert.Greater(t, slow.expiresAt, now)
 	assert.True(t, gate.acceptCheck(&cancelCheck{expiresAt: now + maxCancelAge}, now))
 	assert.False(t, gate.acceptCheck(&cancelCheck{expiresAt: now - 1}, now))
+}
+
+func TestRecoveredKernelGetsCancelThatItHasLost(t *testing.T) {
+	f := newServerFixture(t, "pgx")
+	f.cluster.Start()
+	id := f.commitCall("order", callkernel.WithDelay(time.Hour))
+	f.waitUntilRelayed()
+	f.booking.Stop()
+	snapshot := f.booking.TakeDiskSnapshot()
+	f.booking.Start()
+	f.commitCancel(id)
+	require.ErrorIs(t, f.waitForError(id), callkernel.ErrCancelled)
+	f.waitUntilDelivered()
+	f.booking.Stop()
+	f.recoverNode(f.booking, snapshot)
+	require.NoError(t, f.waitForError(f.commitCall("later")))
+	f.waitUntilRelayed()
+	callID := f.getResult(id).CallID
+	f.booking.Update(func(_ context.Context, tx *callkernel.Tx) error {
+		call, err := (*engine.Tx)(tx).ReadCall(callID, engine.NoPayloads)
+		assert.True(t, call.IsCancelRequested())
+		return err
+	})
 }

@@ -2,6 +2,7 @@ package callkernelpg
 
 import (
 	"context"
+	"encoding/json"
 	"math"
 
 	"github.com/gulmarfreight/callkernel"
@@ -41,6 +42,9 @@ func (r *relay) synchronizeCursors(ctx context.Context, stored cursor) error {
 		_, err = r.store.runStatement(ctx, nil, `INSERT INTO callkernel_relays (service, incarnation, batch)
 			SELECT $1::text, $2::bigint, $3::bigint FROM `+requireSync+` ON CONFLICT (service) DO NOTHING`, r.store.service, own.incarnation, own.batch)
 	default:
+		if err := r.repeatLostCancels(ctx); err != nil {
+			return err
+		}
 		// A recovery lowers the batch number, so a higher one of another incarnation can precede a batch of this one.
 		err = r.replaceCursor(ctx, stored, stored.batch < own.batch || stored.incarnation != own.incarnation && latestIncarnation == own.incarnation)
 	}
@@ -48,6 +52,31 @@ func (r *relay) synchronizeCursors(ctx context.Context, stored cursor) error {
 		r.synchronizedIncarnation.Store(own.incarnation)
 	}
 	return err
+}
+
+// repeatLostCancels adds a cancel to the outbox for each call that the kernel holds although its row is cancelled. A recovered kernel
+// would otherwise let an operator send it.
+func (r *relay) repeatLostCancels(ctx context.Context) error {
+	for after := ID(""); ; {
+		var page []heldCall
+		if err := r.kernel.View(ctx, func(ctx context.Context, tx *callkernel.Tx) (err error) {
+			page, err = listHeldCalls(ctx, tx, after)
+			return err
+		}); err != nil || len(page) == 0 {
+			return err
+		}
+		ids := make([]ID, len(page))
+		for index, held := range page {
+			ids[index], after = held.id, held.id
+		}
+		encodedIDs, _ := json.Marshal(ids) // They are strings.
+		if _, err := r.store.runStatement(ctx, nil, `INSERT INTO callkernel_outbox (service, id)
+			SELECT service, id FROM callkernel_calls, `+requireSync+`
+			WHERE id = ANY (ARRAY(SELECT jsonb_array_elements_text($2::text::jsonb)::uuid)) AND service = $1 AND state = 'cancelled'`,
+			r.store.service, string(encodedIDs)); err != nil {
+			return err
+		}
+	}
 }
 
 // replaceCursor removes each call from the outbox that may have been sent. That is any which a batch has had, and after a rollback of
