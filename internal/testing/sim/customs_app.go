@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gulmarfreight/callkernel"
@@ -41,6 +40,8 @@ type stepID struct{ key, index int }
 type customsLog struct {
 	outcomes  map[stepID]string
 	reachedAt map[stepID]time.Time
+	// reachedBy has the process of each time in reachedAt.
+	reachedBy map[stepID]*cluster.Process
 	// isFinishing has each tick whose handler has started. It is true once the commit function has run.
 	isFinishing map[callkernel.Tick]bool
 }
@@ -142,7 +143,7 @@ func (a customsApp) selectNext(
 		defer cancel()
 	}
 	if _, wasReached := a.log.reachedAt[id]; !wasReached {
-		a.log.reachedAt[id] = a.getTrueTime()
+		a.log.reachedAt[id], a.log.reachedBy[id] = a.getTrueTime(), a.process
 	}
 	index, err := run.Select(ctx, fmt.Sprint("wait-", id.index), cases...)
 	switch {
@@ -152,8 +153,10 @@ func (a customsApp) selectNext(
 	case err != nil:
 		return "", err
 	}
-	hasSteppedClock := slices.ContainsFunc(a.Instances, func(instance *cluster.Instance) bool { return instance.Clock.WasStepped() })
-	if elapsed := a.getTrueTime().Sub(a.log.reachedAt[id]); outcomes[index] == "timeout" && elapsed < request.Timeout && !hasSteppedClock {
+	// Only a process without a reading of its predecessor's clock trusts the wall clock.
+	clock := &a.process.Instance.Clock
+	trustsWrongClock := a.log.reachedBy[id] != a.process && (clock.WasStepped() || clock.HasErrors())
+	if elapsed := a.getTrueTime().Sub(a.log.reachedAt[id]); outcomes[index] == "timeout" && elapsed < request.Timeout && !trustsWrongClock {
 		a.failIfAlive("step %d of review %d timed out after %s instead of %s", id.index, id.key, elapsed, request.Timeout)
 	}
 	a.Counters["select_"+outcomes[index]]++

@@ -27,6 +27,7 @@ var archiveScenario = Scenario{
 	Name:              "archive",
 	run:               runArchiveScenario,
 	coverageSeedCount: 200,
+	needsTrueClocks:   true, // Its checks state restore times by the true time, and stepClock has its own steps.
 	requiredCounters: []string{
 		"archive_store_down", "archive_store_hung", "archive_store_full", "archive_store_slow", "archive_store_ambiguous", "archive_late_write",
 		"archive_gap", "archive_object_pruned", "archive_state_restored", "archive_lag_bounded", "deposed_kernel_read",

@@ -61,7 +61,9 @@ type customs struct {
 func runSignalsScenario(s *simulation) error {
 	c := &customs{
 		simulation: s, omitsHandlers: map[*cluster.Instance]bool{}, effects: map[string][]string{},
-		log: customsLog{outcomes: map[stepID]string{}, reachedAt: map[stepID]time.Time{}, isFinishing: map[callkernel.Tick]bool{}},
+		log: customsLog{
+			outcomes: map[stepID]string{}, reachedAt: map[stepID]time.Time{}, reachedBy: map[stepID]*cluster.Process{}, isFinishing: map[callkernel.Tick]bool{},
+		},
 	}
 	start := c.drawSchedules()
 	c.startDeployment(func(process *cluster.Process) func(context.Context, *callkernel.Kernel) error {

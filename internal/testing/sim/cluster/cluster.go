@@ -27,6 +27,8 @@ type Cluster struct {
 	ReachPoint func(*Instance, Point)
 	// ChecksInvariants makes each kernel check its invariants in each cycle, at a cost that is proportional to its open records.
 	ChecksInvariants bool
+	// AdjustClock, if set, prepares the clock of each new instance.
+	AdjustClock func(clock *world.Clock, instance string)
 	// ChecksShutdowns fails the world if Shutdown returns ErrReplicasNeeded without a cause.
 	ChecksShutdowns bool
 	// RollbackProbability is the probability that a group commit is rolled back and run again.

@@ -104,6 +104,9 @@ func (c *Cluster) newInstance(entry Entry, application Application) *Instance {
 		application:   application,
 		lockOverrides: map[string]*directory.Lock{},
 	}
+	if c.AdjustClock != nil {
+		c.AdjustClock(&instance.Clock, instance.Name)
+	}
 	instance.Host = c.Network.AddHost(instance.Name, instance.Address)
 	instance.MessageFaults = netfault.New(netfault.Options{
 		Seed: c.Random().Uint64(), MaxCaptures: maxCaptures, OnSend: application.OnSend, OnReceive: application.OnReceive,

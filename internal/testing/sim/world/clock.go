@@ -14,6 +14,7 @@ var startTime = base.NewWallTime(time.Date(2030, time.January, 1, 0, 0, 0, 0, ti
 type Clock struct {
 	offset, highestOffset time.Duration
 	wasStepped            bool
+	errors                *clockErrors
 }
 
 // SetOffset steps the clock to the true time plus offset.

@@ -52,7 +52,7 @@ func (p *Process) IsAlive() bool { return p.ctx.Err() == nil }
 func (p *Process) Now() base.Instant {
 	w := p.world
 	w.elapsed += w.ClockReadCost
-	return base.Instant{Wall: startTime.Add(w.elapsed + p.clock.offset), Monotonic: time.Second + w.elapsed - p.createdAt}
+	return base.Instant{Wall: startTime.Add(w.elapsed + p.clock.getError(w.elapsed)), Monotonic: time.Second + w.elapsed - p.createdAt}
 }
 
 // NewSignal implements base.Scheduler.
