@@ -44,7 +44,9 @@ func (f *Forwarder) findLeaderClock(processID uint64) *leaderClock {
 
 // FollowLeaderClock reads the clock of the process processID of node, which runs instance, if that is due. It calls noteFirstRead
 // when the first request has ended.
-func (f *Forwarder) FollowLeaderClock(instance, node string, processID uint64, timeout time.Duration, noteFirstRead func()) (isFirstReadPending bool) {
+func (f *Forwarder) FollowLeaderClock(
+	instance, node string, processID uint64, timeout time.Duration, noteFirstRead func(),
+) (isFirstReadPending bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := f.getTime()

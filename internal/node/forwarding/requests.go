@@ -107,7 +107,7 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 		f.mutex.Lock()
 		answer, now := pending.answer, f.getTime()
 		isPreempted := flow != nil && now >= sliceEnd && flow.hasWaiters()
-		if answer == nil && (isPreempted || f.isClosed || !message.ignoresRoute && t.hasLeft(message.instance, target)) {
+		if answer == nil && (isPreempted || f.isClosed || t.isRerouted(message, target)) {
 			answer = newFailure(errRerouted)
 		}
 		var conn base.Conn
@@ -136,6 +136,11 @@ func (t *requestTable) forwardPreemptibly(ctx context.Context, message *request,
 		}
 		system.EnsurePreemption(f.scheduler)
 	}
+}
+
+// isRerouted reports, under the mutex, whether message has to go to another node than target.
+func (t *requestTable) isRerouted(message *request, target string) bool {
+	return !message.ignoresRoute && t.hasLeft(message.instance, target)
 }
 
 // encodeBareRequest is not inlined, for the same reason as newFailure.

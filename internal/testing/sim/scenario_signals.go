@@ -62,7 +62,8 @@ func runSignalsScenario(s *simulation) error {
 	c := &customs{
 		simulation: s, omitsHandlers: map[*cluster.Instance]bool{}, effects: map[string][]string{},
 		log: customsLog{
-			outcomes: map[stepID]string{}, reachedAt: map[stepID]time.Time{}, reachedBy: map[stepID]*cluster.Process{}, isFinishing: map[callkernel.Tick]bool{},
+			outcomes: map[stepID]string{}, reachedAt: map[stepID]time.Time{}, reachedBy: map[stepID]*cluster.Process{},
+			isFinishing: map[callkernel.Tick]bool{},
 		},
 	}
 	start := c.drawSchedules()
