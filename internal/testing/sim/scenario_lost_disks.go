@@ -15,6 +15,7 @@ var lostDisksScenario = Scenario{
 	Name:              "lost-disks",
 	run:               runLostDisksScenario,
 	coverageSeedCount: 500,
+	needsTrueClocks:   true, // checkLostEffects compares reported periods with the true time. The other faults include clock steps.
 	requiredCounters: []string{
 		"disk_restored_in_place", "disk_restored_as_copy", "disk_advanced_in_partition", "disk_emptied", "disk_retired", "disk_moved",
 		"disk_cloned", "disk_clone_took_over", "disk_copy_had_unbound_calls", "loss_fenced", "loss_undetected", "objection_after_open",
