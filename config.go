@@ -65,7 +65,8 @@ type NodeConfig struct {
 	// field wait until no node has the setting. It has no effect once the formats have risen.
 	KeepOldFormats bool
 	// SecureDelete overwrites deleted content in the database, the service's own rows too, and removes it from the WAL and the replication
-	// log within 3 minutes. Set it on every node of a service. It has no effect on what was deleted before.
+	// log within 3 minutes. The log keeps the commits that Archive lacks, until a [Kernel.Purge] follows them. Set it on every node of a
+	// service. It has no effect on what was deleted before.
 	SecureDelete bool
 	// Archive copies every commit to a directory or a bucket. Default: none.
 	Archive *ArchiveConfig

@@ -134,6 +134,7 @@ func (c *Cursor) ReleaseEntries(index uint64) {
 	defer g.node.mutex.Unlock()
 	if err == nil && g.leadership != nil {
 		g.leadership.archivedIndex = index
+		g.releaseEntries(index)
 	}
 }
 

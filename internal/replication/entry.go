@@ -63,6 +63,8 @@ const (
 	// maxPartBytes is far above any Limits.ChunkBytes.
 	maxPartBytes   = 1 << 20
 	timeEntryBytes = 1 + 8
+	// purgeMarker is an optional byte after those of a time entry. See Node.MarkPurge.
+	purgeMarker = 1
 )
 
 // splitChange returns the entries of a change or of one slice of it, whose data it appends to buffer.
@@ -99,8 +101,16 @@ func appendPart(buffer []byte, flags byte, data []byte) []byte {
 	return append(append(buffer, flags), data...)
 }
 
-func newTimeEntry(proposedAt base.WallTime) *raftpb.Entry {
-	return &raftpb.Entry{Data: binary.BigEndian.AppendUint64(append(make([]byte, 0, timeEntryBytes), isFirstPart|isTime), uint64(proposedAt))}
+func newTimeEntry(proposedAt base.WallTime, marksPurge bool) *raftpb.Entry {
+	data := binary.BigEndian.AppendUint64(append(make([]byte, 0, timeEntryBytes), isFirstPart|isTime), uint64(proposedAt))
+	if marksPurge {
+		data = append(data, purgeMarker)
+	}
+	return &raftpb.Entry{Data: data}
+}
+
+func isPurgeMarker(entry *raftpb.Entry) bool {
+	return hasFlag(entry, isTime) && len(entry.GetData()) > timeEntryBytes && entry.GetData()[timeEntryBytes] == purgeMarker
 }
 
 func parseTimeEntry(entry *raftpb.Entry) (proposedAt base.WallTime, isValid bool) {

@@ -6,7 +6,7 @@ import (
 )
 
 // These multiples of Limits.RotationBytes are sizes of the file. From the first on, a rotation does not wait for nextRotationAt, since
-// the file's entries also stay in memory (journal/peak-memory.md). From the second on, nothing delays it.
+// the file's entries also stay in memory (journal/peak-memory.md). From the second on, only the archive delays it.
 const earlyRotationFactor, urgentRotationFactor = 8, 16
 
 // isRotationDue reports whether the next batch should begin the other file. A rotation syncs every database and overwrites
@@ -20,7 +20,8 @@ func (n *Node) isRotationDue() bool {
 		return false
 	}
 	isDue := n.clock >= log.nextRotationAt || size >= rotationBytes*earlyRotationFactor
-	return size >= rotationBytes*urgentRotationFactor || isDue && !slices.ContainsFunc(n.groups, (*group).retainsOlderFile)
+	isDue = size >= rotationBytes*urgentRotationFactor || isDue && !slices.ContainsFunc(n.groups, (*group).retainsOlderFile)
+	return isDue && !n.isRepetitionTooLarge()
 }
 
 // retainsOlderFile reports whether a member may lack entries that only the older file has. After a restart without
@@ -41,6 +42,7 @@ func (n *Node) rotateLog() {
 			g.refreshWrittenIndex()
 			g.logState()
 			g.logBase()
+			g.countPurgeRotation()
 			g.wakeDatabaseTask()
 		}
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3"
@@ -25,6 +26,15 @@ type memoryLog struct {
 	commitTimes []commitTime
 	// timeEntry is the latest committed entry with isTime, until a change has taken its time, or nil.
 	timeEntry *raftpb.Entry
+	// releasedIndex is an entry up to which the archive needs none. releasedAt, on Node.clock, is when it last advanced or was current.
+	releasedIndex uint64
+	releasedAt    time.Duration
+	// purgeIndex is the entry before the latest committed purge marker, and purgeRotationCount the number of rotations that its erasure
+	// still needs. Both are 0 without Limits.ErasureInterval.
+	purgeIndex         uint64
+	purgeRotationCount int
+	// unreadableIndex is the latest entry whose part a snapshot could not read, or 0.
+	unreadableIndex uint64
 }
 
 func (l *memoryLog) getLast() position {

@@ -135,6 +135,7 @@ func (g *group) handleLeaderMessage(p *peer, m *raftpb.Message, extension heartb
 	}
 	if extension.IsPeriodic {
 		g.leaderLacksData, p.reportedTimeout = !extension.HasData, extension.Timeout
+		g.releaseEntries(extension.ReleasedIndex)
 		g.trimLog(extension.TrimIndex)
 		g.recordUnresponsivePeriods(extension.UnresponsivePeriods)
 		g.sendReport()

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// maxCatchUpTime bounds the time from the start of a node on an empty disk until it has its snapshots.
-const maxCatchUpTime = 3 * time.Second
-
 // history has the final effects of one instance.
 type history struct {
 	effects []effect
@@ -71,17 +68,9 @@ func checkCompleteReads(c *checker) {
 	c.checkStates([]snapshotSource{sourceMerge, sourceBackup, sourceSQL, sourcePages}, c.assertComplete)
 }
 
-// checkGaps accepts only the known issue of a replica that is replaced during an outage of the archive.
 func (c *checker) checkGaps() {
 	for _, gap := range c.Gaps {
-		hasFault := func(kind faultKind, during period) bool {
-			return slices.ContainsFunc(c.Faults, func(f fault) bool { return f.Kind == kind && f.overlapsPeriod(during) })
-		}
-		isKnown := hasFault(faultArchive, gap) && hasFault(faultDiskLoss, period{gap.Start.Add(-maxCatchUpTime), gap.End})
-		c.assertTrue(isKnown, "the archive has a gap from %s until %s", formatTime(gap.Start), formatTime(gap.End))
-		if isKnown {
-			c.addFigure("KNOWN ISSUE: a new replica has left a gap from %s until %s", formatTime(gap.Start), formatTime(gap.End))
-		}
+		c.assertTrue(false, "the archive has a gap from %s until %s", formatTime(gap.Start), formatTime(gap.End))
 	}
 }
 

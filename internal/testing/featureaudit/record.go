@@ -33,10 +33,6 @@ type period struct{ Start, End time.Time }
 
 func (p period) containsTime(t time.Time) bool { return !t.Before(p.Start) && !t.After(p.End) }
 
-func (p period) overlapsPeriod(other period) bool {
-	return p.containsTime(other.Start) || other.containsTime(p.Start)
-}
-
 // call is a call as its client sees it.
 type call struct {
 	ID, Method         string

@@ -124,7 +124,7 @@ func runGapScenario(d *driver) {
 	d.recordEffects()
 }
 
-// runNewReplicaScenario replaces each disk in turn during a short outage of the archive. It shows the known issue that checkGaps accepts.
+// runNewReplicaScenario replaces each disk in turn during a short outage of the archive.
 func runNewReplicaScenario(d *driver) {
 	breakLinks := createDirectoryArchive(d)[0]
 	d.startServices()
