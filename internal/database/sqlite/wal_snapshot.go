@@ -36,13 +36,29 @@ func (c *Conn) findWAL() *sqlite3.TWal {
 	return getPointer[sqlite3.TWal](getPointer[sqlite3.TPager](getPointer[sqlite3.TBtShared](tree.FpBt).FpPager).FpWal)
 }
 
-// GetIndexedPageNumber returns the page that the WAL index has for the frame with the zero-based frameIndex, or 0 if that part of the
-// index is not mapped.
+// GetIndexedPageNumber returns the page that the WAL index has for the frame with the zero-based frameIndex, which must be in the
+// snapshot. It returns 0 if that region of the index cannot be mapped.
 func (c *Conn) GetIndexedPageNumber(frameIndex int) uint32 {
 	const numbersBytes = indexRegionBytes / 2
 	offset := indexedFramesOffset + 4*frameIndex
-	if region := offset / numbersBytes; region < len(c.index.regions) && c.index.regions[region] != 0 {
-		return *getPointer[uint32](c.index.regions[region] + uintptr(offset%numbersBytes))
+	if address := c.mapIndexRegion(offset / numbersBytes); address != 0 {
+		return *getPointer[uint32](address + uintptr(offset%numbersBytes))
 	}
 	return 0
+}
+
+// mapIndexRegion returns the address of an existing region of the open WAL index, or 0. SQLite itself maps only the regions that it searches.
+func (c *Conn) mapIndexRegion(regionIndex int) uintptr {
+	if regionIndex < len(c.index.regions) && c.index.regions[regionIndex] != 0 {
+		return c.index.regions[regionIndex]
+	}
+	if c.index.region == 0 {
+		return 0
+	}
+	output := c.tls.Alloc(wordBytes)
+	defer c.tls.Free(wordBytes)
+	if handleIndexMap(c.tls, c.database.address, int32(regionIndex), indexRegionBytes, 0, output) != sqlite3.SQLITE_OK {
+		return 0
+	}
+	return *getPointer[uintptr](output)
 }
