@@ -145,18 +145,16 @@ func ExposeQueryOnAll[Req, Resp any](query *callkernel.Query[Req, Resp], nextPag
 			defer cancel()
 			return query.RunOnInstanceAt(ctx, node, page.Instance, page.Request)
 		}
-		pager.CopyRequest = func() (Req, error) {
-			copied := &requestBody{limiter: body.limiter, text: body.text}
-			defer copied.release()
-			return decodeBody[Req](ctx, copied)
-		}
+		pager.CopyRequest = func() (Req, error) { return decodeBody[Req](ctx, body) }
 		if pager.Instances = node.Config().Directory.ListInstanceNames(query.Service()); len(pager.Instances) == 0 {
 			return page, base.Errorf(base.CodeUnknownService, "the directory has no instance of service %s", query.Service())
 		}
-		if pager.Request, err = decodeBody[Req](ctx, body); err == nil && start != nil {
-			err = resumePager(ctx, pager, start, body.limiter)
+		if start != nil { // This goes first, because a request must not wait for the value budget while it holds a share.
+			if err := resumePager(ctx, pager, start, body.limiter); err != nil {
+				return page, err
+			}
 		}
-		if err != nil {
+		if pager.Request, err = decodeBody[Req](ctx, body); err != nil {
 			return page, err
 		}
 		return fetchPage(ctx, pager)

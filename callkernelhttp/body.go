@@ -115,6 +115,7 @@ func (l *bodyLimiter) waitForTextBudget(ctx context.Context, byteCount int64) bo
 }
 
 // reserveValue refuses a text that is too large as a value, and otherwise waits until there is memory for that.
+// A body that is decoded again keeps its share, since holders that wait for a second one would block each other.
 func (b *requestBody) reserveValue(ctx context.Context, footprint jsoncodec.Footprint) error {
 	switch {
 	case footprint.EncodedBytes > b.limiter.maxBodyBytes:
@@ -122,7 +123,7 @@ func (b *requestBody) reserveValue(ctx context.Context, footprint jsoncodec.Foot
 	case footprint.MemoryBytes > b.limiter.maxValueBytes:
 		return base.Errorf(base.CodePayloadTooLarge, "the body would occupy about %d bytes once decoded; the limit is %d",
 			footprint.MemoryBytes, b.limiter.maxValueBytes)
-	case footprint.MemoryBytes > maxSmallValueBytes:
+	case footprint.MemoryBytes > maxSmallValueBytes && b.valueShare == 0:
 		if b.limiter.valueBudget.Acquire(ctx, footprint.MemoryBytes) != nil {
 			return errBusy
 		}
