@@ -25,7 +25,7 @@ type chainState struct {
 	// The remaining fields are zero in the segments of release 6209476b.
 
 	// term is that of the latest commit. takeover precedes the first commit of that term, or the longest pause among those that another
-	// process has archived. It is zero once a discontinuity has followed.
+	// process has archived. After a discontinuity it is zero, or the part that a measured step does not explain.
 	term     uint64
 	takeover discontinuity
 	// keyID identifies the key of all segments of the chain that end at keyIndex or later. It is zero without encryption.

@@ -24,6 +24,15 @@ type discontinuity struct {
 
 func (d discontinuity) getAdvance() time.Duration { return time.Duration(d.after - d.before) }
 
+// splitByStep divides the pause of a takeover whose leader's clock has since gone back by step. That clock can have skipped only the last
+// part. A further step can show that it has skipped some of the remainder too.
+func (d discontinuity) splitByStep(step time.Duration) (remainder, skipped discontinuity) {
+	remainder, skipped = d, d
+	remainder.after = max(d.before, d.after.Add(-step))
+	skipped.before = max(d.before, remainder.after.Add(-maxClockOffsetChange))
+	return remainder, skipped
+}
+
 // chainClock is what a Shipper knows of the clock that has timed the latest commit of its chain.
 type chainClock struct {
 	// offset is valid only if isLocal.
@@ -57,11 +66,15 @@ func (d *discontinuityDetector) addCommit(commit replication.TimedChange, previo
 		latest := &d.detected[len(d.detected)-1]
 		latest.after = max(latest.after, next.after)
 	case commit.IsUpperBound || isStep || next.after < previousTime:
+		d.state.takeover = discontinuity{}
 		// If the time has advanced as far at the latest takeover as it now goes back, that leader's clock can have been ahead from the start.
 		if regression := -next.getAdvance() - maxClockOffsetChange; regression > 0 && takeover.getAdvance() >= regression {
+			if step := d.clock.offset - commit.ClockOffset; isStep && step > 0 {
+				d.state.takeover, takeover = takeover.splitByStep(step)
+			}
 			d.detected = append(d.detected, takeover)
 		}
-		d.detected, d.state.takeover = append(d.detected, next), discontinuity{}
+		d.detected = append(d.detected, next)
 	case commit.Term != d.state.term, !d.clock.isLocal && next.getAdvance() > takeover.getAdvance(): // No step of another process is known.
 		d.state.takeover = next
 	}
