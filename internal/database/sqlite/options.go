@@ -1,6 +1,8 @@
 package sqlite
 
 import (
+	"errors"
+
 	"modernc.org/libc"
 	sqlite3 "modernc.org/sqlite/lib"
 )
@@ -19,6 +21,18 @@ func (c *Conn) EnforcesForeignKeys() bool {
 // EnableTriggers is like EnforceForeignKeys. Temporary triggers always fire.
 func (c *Conn) EnableTriggers(isEnabled bool) error {
 	return c.setOption(sqlite3.SQLITE_DBCONFIG_ENABLE_TRIGGER, isEnabled)
+}
+
+// RunWithWritableSchema suspends the defensive mode while fn runs, so that it can change sqlite_schema and the schema version.
+func (c *Conn) RunWithWritableSchema(fn func() error) error {
+	setWritable := func(isWritable bool) error {
+		return errors.Join(c.setOption(sqlite3.SQLITE_DBCONFIG_DEFENSIVE, !isWritable), c.setOption(sqlite3.SQLITE_DBCONFIG_WRITABLE_SCHEMA, isWritable))
+	}
+	err := setWritable(true)
+	if err == nil {
+		err = fn()
+	}
+	return errors.Join(err, setWritable(false))
 }
 
 func (c *Conn) setOption(option int32, isEnabled bool) error {
