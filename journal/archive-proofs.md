@@ -25,6 +25,7 @@ these objects, and ignores the fields that were appended to segments.
 
 - A step in an idle instance is followed by a commit without content. The first design let the marks record it, which needed sequence numbers for the steps at one index.
 - A leader whose clock is wrong from its start sees no step. Each segment therefore has the latest takeover, which becomes a discontinuity once the time goes back by no more than it advanced there.
+  A [measured step](bugs/clock-step-hides-earlier-idle-period.md) bounds that gap.
 - The first design had one list of spans across histories. A forced replica begins with commits that are older than the end of its predecessor, which would have ended that one's last span too early.
 
 **Limits.** Times are those of the nodes' clocks. A clock that is wrong and is never seen to jump gives wrong times: its archive equals that of a correct clock in another hour. Forward steps of up to 1 s are
