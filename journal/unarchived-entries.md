@@ -42,4 +42,5 @@ all retained entries, once the file is four times their size or after a purge. A
 
 ## Checks
 
-The simulator's `archive` fails on any gap unless the seed has lowered `RetainedBytes`. Without the fix, it fails on seed 10.
+The simulator's `archive` fails on any gap unless the seed has lowered `RetainedBytes`. Without the fix, it fails on seed 10. The fix lowered the seeds with a gap from 14 to 2
+of 200, so half of those with a low bound now have one long outage, which gives 7. A bound of 8 KiB gave 11, but delayed a takeover in one seed, also without the fix.

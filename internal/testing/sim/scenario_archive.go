@@ -158,6 +158,11 @@ func (a *archivedFleet) scheduleStoreFaults(duration time.Duration) {
 			return nil
 		})
 	}
+	if a.limits.Replication.RetainedBytes < base.NewDefaultLimits().Replication.RetainedBytes && a.Random().IntN(2) == 0 {
+		setFault(time.Second, storeDown) // Few shorter outages exceed RetainedBytes.
+		setFault(duration, "")
+		return
+	}
 	for range 1 + a.Random().IntN(4) {
 		start := a.drawOffset(duration * 2 / 3)
 		setFault(start, world.DrawElement(a.Random(), storeDown, storeHung, storeFull, storeSlow, storeAmbiguous))
@@ -206,6 +211,9 @@ func (a *archivedFleet) pollInstance(instance string) error {
 	}
 	if stats.Gaps > 0 {
 		a.Counters["archive_gap"] = 1
+		if a.limits.Replication.RetainedBytes == base.NewDefaultLimits().Replication.RetainedBytes {
+			return fmt.Errorf("the archive of %s has a gap, although the commits of a run fit RetainedBytes: %+v", instance, *stats)
+		}
 	}
 	// A later kernel may have proposed a commit before it has run Setup, so only the proposals of the reporting process count.
 	checksum := a.logs[instance].parents[a.findActivation(instance).process]
