@@ -10,7 +10,8 @@ import (
 // is not ready while it has started no instance, and one that prefers it runs elsewhere.
 
 // firstStartTimeout bounds that wait for a node that is offered no instance, because it is slow or its leaders are congested.
-const firstStartTimeout = 30 * time.Second
+// It covers the return delay of a node's first four restarts in a row.
+const firstStartTimeout = 20 * time.Second
 
 // firstStart is the state of that wait. Node.mutex guards it.
 type firstStart struct {
