@@ -10,7 +10,7 @@ import (
 // is not ready while it has started no instance, and one that prefers it runs elsewhere.
 
 // firstStartTimeout bounds that wait for a node that is offered no instance, because it is slow or its leaders are congested.
-// It covers the return delay of a node's first four restarts in a row.
+// It covers the first two backoffs of a move to a node that keeps restarting (replication/successor.go).
 const firstStartTimeout = 20 * time.Second
 
 // firstStart is the state of that wait. Node.mutex guards it.

@@ -8,7 +8,7 @@
   so the script and the manual begin with a pod that leads.
 - **Cost and limits:** A restarted node is ready only after its first instance has returned, at least 2 s after its first report. A node that is offered no
   instance for 20 s becomes ready unproven, since a slow node would otherwise block the rollout for as long as it is avoided. With 30 s, the reproduction
-  `calls/rolling-restart-loses-deadline-clock` timed out, because the return delay doubles with each restart in a row.
+  `calls/rolling-restart-loses-deadline-clock` timed out, because a move to a node that keeps restarting backs off for 4, 16 and 60 s.
   A migration that fails on only some instances still spreads: no updated pod need ever be offered such an instance before the last old one is gone. A trial leadership for every new
   process was rejected as a new kind of move.
 - **Tests:** `TestNodeWhoseSetupNeverSucceedsIsNeverReady`, and `testdata/bugs/membership/rollout-spreads-failing-setup`.
