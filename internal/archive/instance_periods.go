@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -53,4 +54,24 @@ func (r *Reader) FindBeginning(ctx context.Context, instance string) (Beginning,
 		return beginning, err
 	}
 	return beginning, nil
+}
+
+// HasEndedBefore reports whether at follows the end of the archive of instance. If its objects are damaged or need another key, their names
+// and the marks decide.
+func (r *Reader) HasEndedBefore(ctx context.Context, instance string, at time.Time) (bool, error) {
+	if _, err := r.PlanRestore(ctx, Target{Instance: instance, At: at}); !IsUnreadable(err) {
+		return errors.Is(err, ErrAfterEnd), nil // The plan of the restore reports any other error.
+	}
+	c, requested := r.client.selectInstance(r.servicePrefix, instance), base.NewWallTime(at)
+	bases, err := c.listBases(ctx)
+	if err != nil || len(bases) == 0 || slices.ContainsFunc(bases, func(b baseName) bool { return b.time >= requested }) {
+		return false, err
+	}
+	last := bases[len(bases)-1]
+	for listed, err := range c.listSegments(ctx, last.history, last.start) {
+		if err != nil || listed.time >= requested {
+			return false, err
+		}
+	}
+	return r.findMark(instance, func(m mark) bool { return m.time >= requested }).time == 0, nil
 }

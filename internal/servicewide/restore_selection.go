@@ -2,7 +2,6 @@ package servicewide
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -36,12 +35,16 @@ func (r *FileRestore) SelectInstancesOfTime(ctx context.Context) (notices []stri
 			continue // The retention is deleting its objects.
 		}
 		if beginning.IsOriginal && beginning.Time.After(r.At) {
-			added = append(added, instance)
+			if !isRemoved {
+				added = append(added, instance)
+			}
 			notices = append(notices, fmt.Sprintf("instance %s is omitted: its archive begins at %s", instance, archive.FormatTime(beginning.Time)))
 			continue
 		}
 		if isRemoved {
-			if _, err := r.Reader.PlanRestore(ctx, archive.Target{Instance: instance, At: r.At}); errors.Is(err, archive.ErrAfterEnd) {
+			if hasEnded, err := r.Reader.HasEndedBefore(ctx, instance, r.At); err != nil {
+				return nil, err
+			} else if hasEnded {
 				notices = append(notices, fmt.Sprintf("instance %s is omitted: it has been removed, and its archive ends before %s",
 					instance, archive.FormatTime(r.At)))
 				continue
