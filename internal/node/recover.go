@@ -116,7 +116,7 @@ func (n *Node) RecoverInstance(ctx context.Context, name string, recovery base.R
 	var err error
 	n.waitForFirstReports(ctx)
 	// Force would put the open calls of a running instance in doubt, although the operator may only be repeating a command.
-	mayStop := !recovery.Force && n.isRunningRecovered(ctx, name)
+	mayStop := !recovery.Force && n.isRunningRecovered(ctx, name, recovery.Restore)
 	if n.update(func() { recovered, err = n.reserveForRecovery(name, mayStop) }); err != nil {
 		return base.RecoveryReport{}, fmt.Errorf("node %s cannot recover instance %q: %w", n.options.Self.Name, name, err)
 	}
@@ -131,16 +131,18 @@ func (n *Node) RecoverInstance(ctx context.Context, name string, recovery base.R
 }
 
 // isRunningRecovered reports whether the node runs the instance on a database that has been recovered. The report of that recovery
-// may have been lost or incomplete.
-func (n *Node) isRunningRecovered(ctx context.Context, name string) bool {
+// may have been lost or incomplete. If restore has a time, the recovery must have begun with the download of that time.
+func (n *Node) isRunningRecovered(ctx context.Context, name string, restore *base.RestoreOptions) bool {
 	var running *engine.Engine
 	n.update(func() {
 		if known := n.instances[name]; known != nil && known.isReady() {
 			running = known.engine
 		}
 	})
-	hasPredecessors := false
-	return running != nil && running.Read(ctx, func(machine *protocol.Machine) { hasPredecessors = machine.HasPredecessors() }) == nil && hasPredecessors
+	isRecovered := false
+	return running != nil && running.Read(ctx, func(machine *protocol.Machine) {
+		isRecovered = machine.HasPredecessors() && (restore == nil || restore.At.IsZero() || restore.At.Equal(machine.GetRestoreTime()))
+	}) == nil && isRecovered
 }
 
 // reserveForRecovery refuses an instance that runs, unless mayStop is set.

@@ -76,15 +76,28 @@ func (r *ServiceRestore) Run(ctx context.Context) (RestoreReport, error) {
 	wait := r.Wait + time.Duration(totalBytes/minCopyBytesPerSecond)*time.Second
 	targets, isServiceRunning := r.selectRecoveredInstances(ctx, restored)
 	reports := make([][]base.RecoveryReport, len(targets))
-	recoverTarget := func(ctx context.Context, index int) error {
-		report, err := r.recoverInstance(ctx, targets[index], wait)
+	recoverTarget := func(ctx context.Context, index int, restore *base.RestoreOptions) error {
+		report, err := r.recoverInstance(ctx, targets[index], restore, wait)
 		if report != nil {
 			reports[index] = append(reports[index], *report)
 		}
 		return err
 	}
-	if err := r.runStep(ctx, "recovering", len(targets), maxConcurrentInstances, recoverTarget); err != nil {
+	if err := r.runStep(ctx, "recovering", len(targets), maxConcurrentInstances, func(ctx context.Context, index int) error {
+		return recoverTarget(ctx, index, &r.Options)
+	}); err != nil {
 		return RestoreReport{}, err
+	}
+	// A running instance of another time has refused to stop. It is read only once the command is known to continue or repeat a restore.
+	if !r.Options.At.IsZero() && (!isServiceRunning || len(listRecoveries(reports)) > 0) {
+		if err := r.runStep(ctx, "reading earlier recoveries", len(targets), maxConcurrentInstances, func(ctx context.Context, index int) error {
+			if len(reports[index]) > 0 {
+				return nil
+			}
+			return recoverTarget(ctx, index, nil)
+		}); err != nil {
+			return RestoreReport{}, err
+		}
 	}
 	lacksSibling := func(report base.RecoveryReport) bool {
 		return slices.ContainsFunc(report.UnreachablePeers, func(peer base.UnreachablePeer) bool {
@@ -94,7 +107,7 @@ func (r *ServiceRestore) Run(ctx context.Context) (RestoreReport, error) {
 	}
 	if err := r.runStep(ctx, "comparing the instances", len(targets), 1, func(ctx context.Context, index int) (err error) {
 		for count := 1; err == nil && count < maxReadCount && len(reports[index]) == count && lacksSibling(reports[index][count-1]); count++ {
-			err = recoverTarget(ctx, index)
+			err = recoverTarget(ctx, index, nil)
 		}
 		return err
 	}); err != nil {
@@ -102,12 +115,12 @@ func (r *ServiceRestore) Run(ctx context.Context) (RestoreReport, error) {
 	}
 	report := buildRestoreReport(r.Service.Name, r.downloads, reports)
 	switch {
-	case len(report.Instances) == 0:
-		return report, r.newNotLostError()
 	case isServiceRunning && !r.Options.At.IsZero() && !slices.ContainsFunc(report.Instances, func(instance RestoredInstance) bool {
 		return instance.restoreTime.Equal(r.Options.At)
 	}):
-		return RestoreReport{}, fmt.Errorf("%w. Without --at, the command prints the report of the latest restore", r.newNotLostError())
+		return RestoreReport{}, fmt.Errorf("%w. Without --at, the command prints the report of the latest restore, if any", r.newNotLostError())
+	case len(report.Instances) == 0:
+		return report, r.newNotLostError()
 	}
 	return report, nil
 }
@@ -274,17 +287,23 @@ func isOverriddenByForce(err error) bool {
 		(strings.Contains(err.Error(), base.ErrNoPeerAnswered.Error()) || strings.Contains(err.Error(), base.ErrDatabaseReplaced.Error()))
 }
 
-// recoverInstance returns once target runs. The report is nil if it has never needed a recovery.
-func (r *ServiceRestore) recoverInstance(ctx context.Context, target adminapi.Target, wait time.Duration) (report *base.RecoveryReport, _ error) {
+// recoverInstance returns once target runs. The report is nil if it has never needed a recovery, or if it runs and was not restored
+// to the time of restore. A nil restore accepts any database.
+func (r *ServiceRestore) recoverInstance(
+	ctx context.Context, target adminapi.Target, restore *base.RestoreOptions, wait time.Duration,
+) (report *base.RecoveryReport, _ error) {
 	if err := r.repeatUntilReady(ctx, wait, func() error {
 		nodes := r.listNodes(ctx)
 		replicas := adminapi.GroupReplicas(nodes)[target.Name]
 		if len(replicas) == 0 || !replicas[0].IsLeader() {
 			return base.Errorf(base.CodeNotReady, "it has no leader. %s", adminapi.ExplainAbsence(target.Name, nodes))
 		}
-		request := adminapi.RecoverRequest{Instance: target.Name, Timeout: r.Recovery.Timeout, Restore: &r.Options}
+		request := adminapi.RecoverRequest{Instance: target.Name, Timeout: r.Recovery.Timeout, Restore: restore}
 		result, err := replicas[0].Controller.RecoverInstance(ctx, request)
 		if isRestoreFieldUnknown(err) {
+			if !r.Options.At.IsZero() && checkIsActive(ctx, target) == nil {
+				return nil
+			}
 			request.Restore = nil
 			result, err = replicas[0].Controller.RecoverInstance(ctx, request)
 		}
