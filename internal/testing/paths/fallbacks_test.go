@@ -118,7 +118,7 @@ func (i *interpreter) executeInvisibleFallback(ctx context.Context, current node
 	if current.Variant == 2 {
 		first = node{Kind: valueNode, Name: first.Name, OutageCount: current.OutageCount * math.MaxInt16}
 	}
-	if i.executeNode(ctx, first) != nil && ctx.Err() == nil {
+	if i.executeNode(ctx, first) != nil && (ctx.Err() == nil || !i.trial.endsRun()) {
 		i.trial.externalEffects[current.Name+invisibleSuffix] = 1
 	}
 }

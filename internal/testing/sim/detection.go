@@ -58,9 +58,9 @@ func (o *operator) checkFenceAfterHello(loss *openLoss, process *cluster.Process
 	if !loss.mayBeUndetected || !slices.ContainsFunc(loss.informedPeers, func(informed *node) bool { return informed.Name == peer }) {
 		return
 	}
-	refusedCount := loss.target.MessageFaults.CountRefusedStreams()
+	refusedCount, isOpening := loss.target.MessageFaults.CountRefusedStreams(), process.Kernel == nil
 	process.Go(func() {
-		if loss.target.MessageFaults.CountRefusedStreams() > refusedCount {
+		if isOpening && loss.target.MessageFaults.CountRefusedStreams() > refusedCount {
 			return // No engine has got the Hello, as if the process had not listened yet.
 		}
 		for process.Kernel == nil { // Open has yet to return.
