@@ -12,7 +12,7 @@ import (
 var waitCyclesScenario = Scenario{
 	Name:              "wait-cycles",
 	run:               func(s *simulation) error { return s.runUnderFaults(s.drawWaitCycleMix, scheduleScaleInWithOutage) },
-	coverageSeedCount: 200,
+	coverageSeedCount: 1000,
 	requiredCounters:  []string{"operation_scale_in", "drain_dependency_bound", "ordering_cycle_broken"},
 }
 

@@ -110,6 +110,26 @@ func TestGracefulShutdownDemotesUnresponsiveVoter(t *testing.T) {
 	}
 }
 
+func TestSuccessorOfStoppingLeaderDemotesNoVoterThatHasJustResponded(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.startAndConverge()
+		leader := s.hosts[0]
+		unblock := s.blockPair(s.hosts[1], s.hosts[2])
+		s.Sleep(20 * time.Second)
+		assert.True(t, s.readStatus(leader).IsLeader)
+		leader.process.node.PrepareShutdown(leader.process.Context())
+		s.instance.placement.Nodes = []string{"b", "a", "c"}
+		s.publishPlacements()
+		s.pollUntil(func() bool { return s.readStatus(s.hosts[1]).IsLeader })
+		s.Sleep(200 * time.Millisecond)
+		leader.process.stop()
+		s.pollUntil(func() bool { return leader.process == nil })
+		unblock()
+		s.Sleep(10 * time.Second)
+		assert.Less(t, s.timeNextCommit(), maxStall)
+	})
+}
+
 func TestAnyMajorityContinuesAfterAllNodesHaveStoppedInTurn(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.startAndConverge()
