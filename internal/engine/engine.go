@@ -41,6 +41,10 @@ type Options struct {
 	Succession protocol.Succession
 	// NoteGeneration is that of protocol.Options. The writer calls it.
 	NoteGeneration func(instance string, generation uint16)
+	// IsGenerationCheckDue, unless nil, reports whether GetDirectory may lack a later generation of the instance. The writer then calls
+	// WaitForGenerationCheck before it commits.
+	IsGenerationCheckDue   func() bool
+	WaitForGenerationCheck func(context.Context)
 	// SchemaVersion is stored with the application's first write. A database that has a higher one is refused.
 	SchemaVersion int
 	// GetMaxFormat returns the latest format that every node that can run the replicated database reads. The writer calls it.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -34,6 +35,9 @@ type dnsAnswer struct {
 	err       error
 	// expiresAt is 0 during a lookup.
 	expiresAt time.Duration
+	// lookupStartTime is when the latest finished lookup began. onRefresh, unless nil, is called once the next one finishes.
+	lookupStartTime time.Duration
+	onRefresh       func()
 }
 
 // listAddresses returns the sorted HOST:PORT of each node of service, and the error of the latest lookup. It does not block.
@@ -52,7 +56,25 @@ func (d *discovery) listAddresses(service directory.Service) ([]string, error) {
 	return slices.Clip(answer.addresses), answer.err
 }
 
+// hasAnswerSince reports whether a lookup of service that began at or after startTime has finished, even with an error. Otherwise it
+// starts a lookup unless one is running, and onRefresh is called when that finishes.
+func (d *discovery) hasAnswerSince(service directory.Service, startTime time.Duration, onRefresh func()) bool {
+	_, _ = d.listAddresses(service) // It creates the answer.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	answer := d.answers[service.DNS]
+	if answer.lookupStartTime >= startTime && !errors.Is(answer.err, mux.ErrLookupPending) {
+		return true
+	}
+	if answer.onRefresh = onRefresh; answer.expiresAt != 0 {
+		answer.expiresAt = 0
+		d.scheduler.Go(func() { d.refreshAnswer(service.DNS, answer) })
+	}
+	return false
+}
+
 func (d *discovery) refreshAnswer(name string, answer *dnsAnswer) {
+	startTime := d.scheduler.Now().Monotonic
 	host, port, _ := net.SplitHostPort(name) // The directory has validated it.
 	ctx, cancel := base.WithTimeout(d.lifetime, d.scheduler, lookupTimeout)
 	defer cancel()
@@ -66,5 +88,9 @@ func (d *discovery) refreshAnswer(name string, answer *dnsAnswer) {
 	defer d.mutex.Unlock()
 	if answer.err, answer.expiresAt = err, d.scheduler.Now().Monotonic+lookupInterval; err == nil {
 		answer.addresses = slices.Compact(addresses)
+	}
+	if answer.lookupStartTime = startTime; answer.onRefresh != nil {
+		answer.onRefresh()
+		answer.onRefresh = nil
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
+	"github.com/gulmarfreight/callkernel/internal/directory"
 	"github.com/gulmarfreight/callkernel/internal/record"
 	"github.com/gulmarfreight/callkernel/internal/wire"
 )
@@ -54,8 +55,12 @@ func getSuccessorGeneration(predecessors []base.Incarnation) uint16 {
 
 // getMinGeneration returns the lower bound of the generation of instance.
 func (m *Machine) getMinGeneration(instance string) uint16 {
-	listed, _ := m.directory.GetInstance(instance)
-	if lock := m.directory.GetLock(listed.Service); lock != nil {
+	return getLockedGeneration(m.directory, instance)
+}
+
+func getLockedGeneration(snapshot *directory.Snapshot, instance string) uint16 {
+	listed, _ := snapshot.GetInstance(instance)
+	if lock := snapshot.GetLock(listed.Service); lock != nil {
 		return lock.Generations[instance]
 	}
 	return 0
@@ -64,13 +69,21 @@ func (m *Machine) getMinGeneration(instance string) uint16 {
 // isSuperseded reports whether a later database of instance exists or has been admitted. The predecessors count, because release
 // b445def9 drew the empty successor of a retired database with generation 0.
 func (m *Machine) isSuperseded(instance string, incarnation base.Incarnation, predecessors []base.Incarnation) bool {
-	return max(GetGeneration(incarnation), getSuccessorGeneration(predecessors)) < m.getMinGeneration(instance)
+	return getEffectiveGeneration(incarnation, predecessors) < m.getMinGeneration(instance)
 }
 
-func (m *Machine) fenceIfSuperseded() {
-	if m.isSuperseded(m.self.Name, m.meta.Incarnation, m.meta.Predecessors) && !m.meta.HasLostCommits() {
+func getEffectiveGeneration(incarnation base.Incarnation, predecessors []base.Incarnation) uint16 {
+	return max(GetGeneration(incarnation), getSuccessorGeneration(predecessors))
+}
+
+func (m *Machine) fenceIfSuperseded() { m.FenceIfSupersededIn(m.directory) }
+
+// FenceIfSupersededIn fences the database if snapshot has a later generation of it. Unlike SetDirectory, it may be called inside a transaction.
+func (m *Machine) FenceIfSupersededIn(snapshot *directory.Snapshot) {
+	minGeneration := getLockedGeneration(snapshot, m.self.Name)
+	if getEffectiveGeneration(m.meta.Incarnation, m.meta.Predecessors) < minGeneration && !m.meta.HasLostCommits() {
 		m.applyFence(fmt.Sprintf(`a recovery, a retirement or "init --replace" has given the instance generation %d, and this database has %d`,
-			m.getMinGeneration(m.self.Name), GetGeneration(m.meta.Incarnation)))
+			minGeneration, GetGeneration(m.meta.Incarnation)))
 	}
 }
 
