@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/gulmarfreight/callkernel/internal/base"
 )
@@ -41,4 +42,14 @@ func (n *Node) findConfirmedInstances() map[string]bool {
 		}
 	}
 	return isConfirmed
+}
+
+// isRecoveredInOwnGroup reports whether another node has recovered the database of which this node has a replica. The successor of
+// a replaced group has another leader, and leaves that database fenced.
+func (n *Node) isRecoveredInOwnGroup(instance string) bool {
+	isInOtherGroup := func(m *member) bool {
+		return m.report.Node != n.statuses[instance].Leader &&
+			slices.ContainsFunc(m.report.Running, func(run runReport) bool { return run.Instance == instance })
+	}
+	return n.findConfirmedInstances()[instance] && !slices.ContainsFunc(n.members.listMembers(responseTimeout), isInOtherGroup)
 }
