@@ -76,8 +76,10 @@ func (a *archivedFleet) checkNoBookingIsLost(replaced, restored []*machine) erro
 	a.Sleep(5 * time.Second)
 	return a.runOnNode(restored[0], func(ctx context.Context, node *callkernel.Node) error {
 		for _, key := range confirmedKeys {
-			if count, err := countBookings.RunAt(ctx, node, strconv.Itoa(key), key); err != nil || count != 1 {
-				return fmt.Errorf("the restored service has %d rows of the confirmed booking %d, expected 1: %w", count, key, err)
+			if count, err := countBookings.RunAt(ctx, node, strconv.Itoa(key), key); err != nil {
+				return err
+			} else if count != 1 {
+				return fmt.Errorf("the restored service has %d rows of the confirmed booking %d, expected 1", count, key)
 			}
 		}
 		return nil
