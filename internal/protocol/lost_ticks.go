@@ -20,17 +20,24 @@ func (m *Machine) queryPeerWallClock(s *session) {
 func (r *recoveryState) hasWallClock(peer string) bool { return r.peerWallTimes[peer] != 0 }
 
 // skipTicksDueAtPeers is part of FinishRecovery after a loss of commits. The other instances of this service may run on the same
-// new hosts, so their clocks form a median of their own.
+// new hosts, so the clocks of the other services also form a median of their own.
 func (m *Machine) skipTicksDueAtPeers() {
-	timesByIsOwnService := map[bool][]base.WallTime{}
+	var allTimes, otherServiceTimes []base.WallTime
 	for name, wall := range m.recovery.peerWallTimes {
-		peer, _ := m.directory.GetInstance(name)
-		isOwnService := peer.Service == m.self.Service
-		timesByIsOwnService[isOwnService] = append(timesByIsOwnService[isOwnService], wall)
+		allTimes = append(allTimes, wall)
+		if peer, _ := m.directory.GetInstance(name); peer.Service != m.self.Service {
+			otherServiceTimes = append(otherServiceTimes, wall)
+		}
 	}
 	state := &m.editMeta().Schedules
-	for _, times := range timesByIsOwnService {
-		slices.Sort(times)
-		state.LostThrough = max(state.LostThrough, times[len(times)/2])
+	state.LostThrough = max(state.LostThrough, computeLowerMedian(allTimes), computeLowerMedian(otherServiceTimes))
+}
+
+// computeLowerMedian sorts times, and returns the latest time that more than half of them have reached, or 0 if there are none.
+func computeLowerMedian(times []base.WallTime) base.WallTime {
+	if len(times) == 0 {
+		return 0
 	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
 }
