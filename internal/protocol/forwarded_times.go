@@ -18,7 +18,7 @@ func (r *CallRequest) HasAbsoluteTime() bool {
 func (r *CallRequest) ShiftAbsoluteTimes(clockDifference time.Duration) {
 	for _, spec := range []*TimeSpec{&r.Start, &r.Deadline} {
 		if spec.absolute != 0 && clockDifference.Abs() > clockTolerance {
-			spec.absolute = max(spec.absolute.Add(clockDifference), 1)
+			spec.absolute, spec.isShifted = max(spec.absolute.Add(clockDifference), 1), true
 		}
 	}
 }

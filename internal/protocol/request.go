@@ -20,6 +20,8 @@ type TimeSpec struct {
 	absolute   base.WallTime
 	offset     time.Duration
 	isRelative bool
+	// isShifted says that absolute was converted from the wall clock of another node. It is not encoded.
+	isShifted bool
 }
 
 // NewAbsoluteTime returns the TimeSpec for at, which is unset for the zero time.

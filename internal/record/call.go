@@ -109,7 +109,7 @@ type CallRecord struct {
 	Revision uint64
 
 	NotBefore base.WallTime
-	// StartOffset is set for a NotBefore that ends a delay. One that the application has passed as a time follows the wall clock.
+	// StartOffset is set for a NotBefore that ends a delay, or was converted from another node's wall clock. Any other follows the wall clock.
 	StartOffset ClockOffset
 	// FinishOffset is by how much FinishedAt of a child is later on the DeadlineClock. It needs Format9.
 	FinishOffset time.Duration
