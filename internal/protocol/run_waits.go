@@ -41,7 +41,8 @@ func (m *Machine) selectCase(a *Attempt, name string, cases *workflow.WaitCases,
 		selection.TimeoutAt, selection.TimeoutOffset = m.now.Wall.Add(max(cases.Timeout, 0)), m.getClockOffset()
 	}
 	wait := workflow.Wait{
-		Name: name, Cases: cases, Children: children, MayHaveSignals: r.SignalCount > 0 || r.Redrive != nil, ClockOffset: m.getClockOffset().Value,
+		Name: name, Cases: cases, Children: children, MayHaveSignals: r.SignalCount > 0 || r.Redrive != nil,
+		ClockOffset: m.getClockOffset().Value, EventOffset: m.getEventOffset(),
 	}
 	switch hasConsumedSignal, err := m.getSteps(r).Decide(&wait, &selection, m.now.Wall); {
 	case err != nil, !mayPark && !selection.IsDecided():

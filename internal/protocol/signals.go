@@ -99,7 +99,7 @@ func (m *Machine) applySignals(draft *Draft) {
 }
 
 // getSignalTime returns Signal.StoredAt for a new signal.
-func (m *Machine) getSignalTime() base.WallTime { return m.now.Wall.Add(m.getClockOffset().Value) }
+func (m *Machine) getSignalTime() base.WallTime { return m.now.Wall.Add(m.getEventOffset()) }
 
 // receiveSignals ignores a batch that has overtaken its call. The caller repeats it.
 func (m *Machine) receiveSignals(s *session, batch *wire.SignalBatch) {

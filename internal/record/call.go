@@ -111,7 +111,7 @@ type CallRecord struct {
 	NotBefore base.WallTime
 	// StartOffset is set for a NotBefore that ends a delay, or was converted from another node's wall clock. Any other follows the wall clock.
 	StartOffset ClockOffset
-	// FinishOffset is by how much FinishedAt of a child is later on the DeadlineClock. It needs Format9.
+	// FinishOffset is by how much FinishedAt of a child is later on the event clock; see DeadlineClock.UpgradeOffset. It needs Format9.
 	FinishOffset time.Duration
 	// TimerKey and BacklogKey are the call's keys in TimerIndex and BacklogIndex, or 0.
 	TimerKey   int64

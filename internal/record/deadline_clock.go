@@ -23,6 +23,9 @@ type DeadlineClock struct {
 	ContinuousAfter base.RecordID
 	// ReachedTime is a recent time of this clock, before which no process continues it. It needs Format9.
 	ReachedTime base.WallTime
+	// UpgradeOffset is the last Offset that was stored before Format9. The event clock, which orders the cases of a Select, is this
+	// clock minus UpgradeOffset, so it continues the wall times that earlier formats have stored. It needs Format9.
+	UpgradeOffset time.Duration
 }
 
 // ClockOffset is the offset that the DeadlineClock had when a wall time was stored. Without IsSet, that time follows the wall clock.

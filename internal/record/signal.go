@@ -12,7 +12,7 @@ type Signal struct {
 	wire.Signal
 	// Number counts the signals of one call densely, from 1.
 	Number uint64
-	// StoredAt is by the DeadlineClock of the instance that stores the signal, and before Format9 by its wall clock.
+	// StoredAt is by the event clock of the instance that stores the signal; see DeadlineClock.UpgradeOffset.
 	StoredAt base.WallTime
 }
 

@@ -32,8 +32,9 @@ type Wait struct {
 	Children []record.CallRecord
 	// MayHaveSignals is false if the run has no signal to look for.
 	MayHaveSignals bool
-	// ClockOffset is the current offset of the deadline clock, on which Decide compares the times of the cases. It is 0 before Format9.
-	ClockOffset time.Duration
+	// ClockOffset is the current offset of the deadline clock, and EventOffset that of the event clock, on which Decide compares the
+	// times of the cases. Both are 0 before Format9.
+	ClockOffset, EventOffset time.Duration
 }
 
 // LoadSelection returns the value of the SelectStep name, which is zero if there is none.
@@ -73,8 +74,12 @@ func (s Steps) decideSelection(wait *Wait, selection *record.Selection, now base
 		}
 	}
 	timeoutAt := selection.TimeoutOffset.Convert(selection.TimeoutAt, wait.ClockOffset)
+	timeoutEventAt := timeoutAt // A wall time from before Format9 is a time of the event clock.
+	if selection.TimeoutOffset.IsSet {
+		timeoutEventAt = timeoutAt.Add(wait.EventOffset)
+	}
 	switch isDue := wait.Cases.HasTimeout && timeoutAt <= now; {
-	case isDue && timeoutAt.Add(wait.ClockOffset) < min(signalAt, childAt):
+	case isDue && timeoutEventAt < min(signalAt, childAt):
 		selection.IsTimeout = true
 	case childAt < signalAt:
 		selection.Child = childID
