@@ -13,8 +13,8 @@ import (
 func TestTimerIsKeptThroughRestartAfterClockCorrection(t *testing.T) {
 	const delay = 30 * time.Minute
 	for name, test := range map[string]struct{ stepDuration, idleDuration time.Duration }{
-		"unsettled step": {3 * time.Second, 2 * time.Second},
-		"settled step":   {15 * time.Minute, 65 * time.Second},
+		"short step": {3 * time.Second, 11 * time.Second},
+		"long step":  {9 * time.Minute, 11 * time.Second},
 	} {
 		runFleetScript(t, listedTrucks, 3, func(f *fleet) error {
 			endTimes := map[string]time.Duration{}
